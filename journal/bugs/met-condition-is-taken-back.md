@@ -13,3 +13,5 @@
 **Cost.** None. Only the build that wrote a part's state reads it.
 
 **What failed, or was rejected.** The first try began to watch once all dependencies had started, as the tester suggested. Compose's newest source, in `waitConditionNode`, watches each from its own start, which is also simpler.
+
+A later tester, a model, called that a false pass: releases of Compose that start services by `InDependencyOrder` look only once all dependencies have started, and fail if one is unhealthy by then. No engine was run. We follow the newest source.

@@ -53,12 +53,10 @@ fn numbered(branch: &Branch) -> Option<(&str, usize)> {
 }
 
 /// The sweeps' branches come after those that were written, and each sweep numbers its own from 0.
-fn before_last_sweep(branches: &[Branch]) -> &[Branch] {
-    let before = branches.last().and_then(numbered).and_then(|(stem, last)| {
-        let (before, own) = branches.split_at(branches.len().checked_sub(last + 1)?);
-        own.iter().enumerate().all(|(number, branch)| numbered(branch) == Some((stem, number))).then_some(before)
-    });
-    before.unwrap_or(branches)
+fn before_last_sweep(branches: &[Branch]) -> Option<&[Branch]> {
+    let (stem, last) = numbered(branches.last()?)?;
+    let (before, own) = branches.split_at(branches.len().checked_sub(last + 1)?);
+    own.iter().enumerate().all(|(number, branch)| numbered(branch) == Some((stem, number))).then_some(before)
 }
 
 impl Episode {
@@ -111,10 +109,12 @@ impl Episode {
 
     /// Version 3 did not mark drawn faults, and made them optional if they might find nothing.
     fn upgrade_from_version_3(&mut self) {
-        let written = self.sweeps.iter().fold(&self.branches[..], |branches, _| before_last_sweep(branches)).len();
+        // If `--branch` has left only some, their names are all that there is to go by.
+        let written = self.sweeps.iter().try_fold(&self.branches[..], |branches, _| before_last_sweep(branches));
+        let written = written.map_or(0, <[_]>::len);
         for (index, branch) in self.branches.iter_mut().enumerate() {
-            // Version 1 did not keep its sweeps, and `--branch` leaves only some of one's branches.
-            if index >= written || numbered(branch).is_some_and(|(stem, _)| stem == "sweep") {
+            // Version 1 did not keep its sweeps.
+            if numbered(branch).is_some_and(|(stem, _)| index >= written || stem == "sweep") {
                 let mut in_force = InForce::default();
                 for fault in &mut branch.faults {
                     fault.optional &= !in_force.apply(&fault.action, ()).is_empty()

@@ -344,4 +344,8 @@ fn a_written_branch_of_version_3_is_not_taken_for_a_drawn_one() {
     let stored: Episode = serde_json::from_str(&serde_json::to_string(&old).unwrap()).unwrap();
     assert_eq!(stored.branches[..3], today.branches[..3]);
     assert!(stored.branches[3..].iter().all(|branch| branch.faults[0].drawn));
+
+    old.branches.retain(|branch| branch.name == "a-1");
+    let alone: Episode = serde_json::from_str(&serde_json::to_string(&old).unwrap()).unwrap();
+    assert_eq!(alone.branches, stored.branches[4..5]);
 }

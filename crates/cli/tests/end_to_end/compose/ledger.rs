@@ -291,3 +291,13 @@ fn an_image_cannot_turn_assertions_off() {
     scratch.save_image("app", "true", json!({"Env": ["ANTITHESIS_SDK_LOCAL_OUTPUT=/local.json"]}));
     scratch.ends("", "fail", "broke the assertion");
 }
+
+#[test]
+fn a_truncation_is_unflushed_too_and_nothing_ages_in_a_freeze() {
+    let db = "echo 1 > /v/x; sync; sleep 9; truncate -s 0 /v/x; sleep 1d";
+    let backup = service("sleep 1d", json!({"volumes": ["v:/v:ro"]}));
+    let scratch = project(json!({"db": setting_up(db, json!({"volumes": ["v:/v"]})), "backup": backup}), &[]);
+    for faults in ["{at = '10s', restart = 'db'}", "{at = '10s', freeze = 'db'}, {at = '80s', restart = 'db'}"] {
+        scratch.ends(&format!("duration = '99s'\nfault = [{faults}]"), "incomplete", "not flushed to a shared volume");
+    }
+}

@@ -228,16 +228,12 @@ impl Census {
     /// It has lost its shared pages too.
     pub fn note_discarded(&self, range: &Range<usize>) {
         self.note_emptied(range);
-        self.used.borrow_mut().remove(range.clone());
-        // The kernel does not hear of the next stores there, so only a listing would find them again.
-        if super::file_pages::loads_count() {
-            self.of_files.borrow_mut().remove(range.clone());
-        }
+        [&self.used, &self.of_files].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
     }
 
     pub fn note_unmapped(&self, range: &Range<usize>) {
         self.note_discarded(range);
-        [&self.opened, &self.of_files].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
+        self.opened.borrow_mut().remove(range.clone());
     }
 
     /// The pages of a range are now at `to`, where there was nothing.

@@ -111,7 +111,8 @@ pub(super) fn find(images: &[Image], typed: &str, wanted: &Reference, cache: &Ca
         return Ok(Some(Found { digest: Some(pin.to_owned()), ..image.take(cache)? }));
     }
     let named = Vec::from_iter(images.iter().filter(|it| wanted.digest().is_some_and(|pin| it.is_said_to_be(pin))));
-    if let [image] = named[..] {
+    let by_name = named.iter().find(|image| image.names().iter().any(|name| is_name_of(name, wanted)));
+    if let Some(image) = by_name.or(named.first().filter(|_| named.len() == 1)) {
         return image.take(cache).map(Some);
     }
     let mut found =

@@ -2,7 +2,7 @@
 
 use super::Batches;
 use crate::farm::state::BatchRecord;
-use lockstep_api::{ErrorKind, Result, Submission};
+use lockstep_api::{ErrorKind, Result, RetrySettings, Submission};
 use lockstep_episode::{Episode, guess_tables};
 use tokio::task::spawn_blocking;
 
@@ -36,6 +36,8 @@ impl Batches<'_> {
                 return Ok(None);
             }
             old.episodes.iter_mut().chain(&mut new.episodes).for_each(Episode::forget_marks);
+            // A retry named no failure, and a shrink had no record either.
+            new.retry = new.retry.filter(|_| old.retry.is_some()).map(|it| RetrySettings { failure: None, ..it });
             if old != new {
                 // It may not have had tables.
                 for episode in &mut new.episodes {

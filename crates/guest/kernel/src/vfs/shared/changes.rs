@@ -151,11 +151,12 @@ pub fn note_written(inode: &Inode, range: Range<u64>) {
     Replica::of(inode).and_then(|replica| replica.note(inode, range));
 }
 
-pub fn note_cut(inode: &Inode, range: &Range<u64>) {
+pub fn note_cut(inode: &Rc<Inode>, range: &Range<u64>) {
     if let Some(replica) = Replica::of(inode)
         && let Some(id) = replica.note(inode, 0..0).filter(|_| !range.is_empty())
     {
         replica.unsent.borrow_mut().in_order.push(Change::Cut(id, range.clone()));
+        super::note_write(inode);
     }
 }
 

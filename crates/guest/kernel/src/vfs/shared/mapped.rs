@@ -2,7 +2,7 @@
 //!
 //! There are such files where the others mount just parts of a volume, such as one file of a project's folder.
 
-use super::{REPLICAS, Replica, note_write, note_written};
+use super::{Replica, note_written, unflushed::note_mapping};
 use crate::{
     machine,
     prelude::*,
@@ -68,7 +68,7 @@ pub fn allow_stores(entry: &Rc<Dentry>) -> Result<()> {
     if mapped.files.insert(inode.number, Rc::downgrade(inode)).is_none() && mapped.files.len().is_power_of_two() {
         mapped.files.retain(|_, file| file.strong_count() > 0);
     }
-    note_write(inode);
+    note_mapping(inode);
     Ok(())
 }
 
@@ -97,13 +97,6 @@ pub fn prepare_move(entry: &Rc<Dentry>, to: &Last) -> Result<()> {
     Ok(())
 }
 
-/// A file may have been stored to until its last mapping went.
-pub(super) fn note_use(replica: &Replica, inode: &Inode) {
-    replica.mapped.borrow().files.get(&inode.number).and_then(Weak::upgrade).inspect(note_write);
-}
-
-/// Whether a disk might lack stores to a file that has a name.
-pub(super) fn has_any() -> bool {
-    let is_at_risk = |file: Rc<Inode>| takes_stores(&file) && file.attributes().links > 0;
-    REPLICAS.borrow().values().flat_map(|replica| replica.mapped_files()).any(is_at_risk)
+pub(super) fn is_mapped(inode: &Inode) -> bool {
+    Replica::of(inode).is_some_and(|it| it.mapped.borrow().files.contains_key(&inode.number)) && takes_stores(inode)
 }

@@ -1,15 +1,15 @@
 //! What this member has changed on shared volumes, and a disk would not yet have. A power loss takes none of it, so it
 //! has not acted in full if there is any.
 
+use super::mapped::is_mapped;
 use crate::{
     machine,
     prelude::*,
-    sched::clock,
-    vfs::tree::{Inode, durability},
+    vfs::tree::{Inode, disk_clock, durability},
 };
-use lockstep_device::DiskRequest;
+use lockstep_device::{DiskRequest, NEVER};
 
-/// By their addresses, each with the time by which it would be durable.
+/// By their addresses, each with the time by which it would be durable. One that is mapped may be stored to at any time.
 type Files = BTreeMap<usize, (Weak<Inode>, u64)>;
 
 static FILES: Global<RefCell<Files>> = Global::new(RefCell::new(BTreeMap::new()));
@@ -27,31 +27,51 @@ fn note_change() {
 }
 
 fn is_at_risk((inode, durable_ns): &(Weak<Inode>, u64)) -> bool {
-    clock::now() < *durable_ns && inode.upgrade().is_some_and(|inode| inode.attributes().links > 0)
+    disk_clock::now_ns() < *durable_ns && inode.upgrade().is_some_and(|inode| inode.attributes().links > 0)
 }
 
 pub fn note_write(inode: &Rc<Inode>) {
+    note_risk(inode, if is_mapped(inode) { NEVER } else { disk_clock::now_ns() + durability::expire_ns() });
+}
+
+/// Comes just before it is mapped.
+pub(super) fn note_mapping(inode: &Rc<Inode>) {
+    note_risk(inode, NEVER);
+}
+
+fn note_risk(inode: &Rc<Inode>, durable_ns: u64) {
     machine::note_shared_use(DiskRequest::Change);
     note_change();
-    let (files, entry) = (&mut *FILES.borrow_mut(), (Rc::downgrade(inode), clock::now() + durability::expire_ns()));
+    let (files, entry) = (&mut *FILES.borrow_mut(), (Rc::downgrade(inode), durable_ns));
     if files.insert(Rc::as_ptr(inode).addr(), entry).is_none() && files.len().is_power_of_two() {
         files.retain(|_, file| is_at_risk(file));
     }
 }
 
+/// A file may have been stored to until its last mapping went.
+pub(super) fn note_use(inode: &Inode) {
+    let entry = FILES.borrow().get(&core::ptr::from_ref(inode).addr()).cloned();
+    entry.filter(|(_, durable_ns)| *durable_ns == NEVER).and_then(|(inode, _)| inode.upgrade()).inspect(note_write);
+}
+
 pub(super) fn note_name() {
     note_change();
-    NAMES_NS.set(clock::now() + durability::NAMES_EXPIRE_NS);
+    NAMES_NS.set(disk_clock::now_ns() + durability::NAMES_EXPIRE_NS);
 }
 
 /// As on ext4, it makes all names durable too.
 pub fn note_flush(inode: &Rc<Inode>) {
     machine::note_shared_use(DiskRequest::Flush);
-    FILES.borrow_mut().remove(&Rc::as_ptr(inode).addr());
+    if !is_mapped(inode) {
+        FILES.borrow_mut().remove(&Rc::as_ptr(inode).addr());
+    }
     NAMES_NS.set(0);
 }
 
-/// Forgets it all, and says whether there was any.
+/// Forgets all that is not mapped, and says whether there was any.
 pub fn take_unflushed() -> bool {
-    (clock::now() < NAMES_NS.take()) | FILES.take().values().any(is_at_risk) | super::mapped::has_any()
+    let files = &mut *FILES.borrow_mut();
+    let has_any = (disk_clock::now_ns() < NAMES_NS.take()) | files.values().any(is_at_risk);
+    files.retain(|_, (inode, _)| inode.upgrade().is_some_and(|inode| is_mapped(&inode)));
+    has_any
 }

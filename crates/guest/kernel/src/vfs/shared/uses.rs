@@ -51,7 +51,7 @@ impl Replica {
 /// A use may end at any time. Another member that has the lease then asks nobody, so it must hear of that at once.
 pub fn note_uses(inode: &Inode) {
     if let Some((replica, id)) = Replica::knowing(inode) {
-        super::mapped::note_use(&replica, inode);
+        super::unflushed::note_use(inode);
         replica.unsent.borrow_mut().used.insert(id);
         if !replica.lease.is_here() {
             replica.send_changes();

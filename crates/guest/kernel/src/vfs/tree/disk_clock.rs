@@ -7,7 +7,7 @@ static LAG_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 /// The cluster time at which it stands, while the member is frozen or the disk does what was due then.
 static STOPPED_AT_NS: Global<Cell<Option<u64>>> = Global::new(Cell::new(None));
 
-pub(super) fn now_ns() -> u64 {
+pub fn now_ns() -> u64 {
     cluster_ns() - LAG_NS.get()
 }
 

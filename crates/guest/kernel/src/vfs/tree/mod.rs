@@ -6,7 +6,7 @@
 mod cache;
 mod corruption;
 mod directory;
-mod disk_clock;
+pub mod disk_clock;
 pub mod durability;
 mod errors;
 mod flushes;
