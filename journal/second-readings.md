@@ -97,4 +97,36 @@ Two further models, which wrote none of these, read them. They ran none of the t
 | 86845c2e | It strengthens a test that had passed without its fix. **Stands.** |
 | the test that replaces the script of `deadlock-on-a-shared-volume-hangs` | The script is wrong: the reader saw `perror` change `errno` on Linux. The test demands exactly one refusal in each of six rounds. **Stricter.** |
 
-Two commits only let tests start, and had no reading: one gives three first controllers `--new-farm`, and 64fbfeb8 finds the project's Python.
+The two commits that only let tests start, 662507d2 and 64fbfeb8, are read below.
+
+## From 2e82ad86 to 1946e7c2, and four earlier commits
+
+A model that wrote none of these read them, in the same way as the first. It ran none of the tests, and none of the deleted scripts.
+
+| commit | looser | ruling |
+|---|---|---|
+| 9286c6d6 | every farm has four cores | That also thins the load of the fault checks in `checks/`. And such an agent lends no core, so a borrowed one meets no fault. **To be put right.** |
+| bb43b703 | work against Linux | The lower bound is stricter. But the upper one is on the quickest of three tries, so a stop of the host may show on the clock in two. **To be put right.** |
+| 409a9c8f | `spread-pauses-pass-a-millisecond.sh` | It timed out and became a benchmark with no bound, though its bug has cases left. No test bounds a pause. **To be put right.** |
+| 80ed91dd | `a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again` | The server closes as soon as it has spoken, so it would pass if only a close ended the idle spell. **To be put right.** |
+| d9855940 | `a_steered_failure_comes_back_however_long_its_program_takes_to_draw` | Mixed, unlisted. Eight gates became five, which one branch in 1,024 passes with no steering. **To be put right.** |
+| 0b85f8a7, 7cc1cf54 | the detached search, and those by coverage | They inflict no fault on the farm, and their bounds measured the host. They no longer catch a search that is merely slow, or needs ten times the usual branches. **Stands, looser.** |
+| c6d82529, be5425e7 | the runner's settings | Fewer tests run at once, and the heavy ones are hung after 30 or 60 minutes, not 10. A hang is still caught, and a slowdown only later. **Stands, looser.** |
+| 87cc830c | `hold-is-lost-on-a-slow-store.sh` | Deleted as mended. Its successor stalls the grant, so no test shows that a renewal waits for no commit. **Stands, slightly looser.** |
+
+| commit | the rest |
+|---|---|
+| b840dc96 | It expected the bug. It now requires the refusal, and keeps both old checks. **Stricter.** |
+| 93308c0b, 36a6fa77, 6efabd96, 37d5e99e, e23b0d3c, c9b598e2, 450e8825 | Cases or assertions were added. **Stricter.** |
+| b2d34e33, f38c6705 | New tests: the first had passed without its fix, and the second now exits with 9 if its signal is dropped. **Stricter.** |
+| 473bc29e, 327ee567, 38323d25, the rest of 80ed91dd | Their set-ups leaned on bugs. The assertions are the same, and other tests require the new outcome of each old set-up. **Stands.** |
+| 834b1eaf, c14a513e | A process is stopped while the fault is set up. Same fault and assertions. **Stands.** |
+| fcac37c6 | The test is of a store that is emptied, and now always gets one. By hand, the reader deleted one older entry under a lone leader: it went on, wrote a snapshot, and had every batch after a kill 40 s later. **Stands.** |
+| c9ed30c0, c1f87cd0 | Charged clusters have no lanes, and the checks of strides went with their code. Borrowing has the same assertions with free computing. **Stands.** |
+| d3fe0c7c | A spread cluster takes a core for each part, which is a fix's recorded cost. The hosts are as full as before. **Stands.** |
+| 1946e7c2 | New tests. Two trunks still exceed the cap, and the bound is the same. **Stands.** |
+| 19f04db8, 93308c0b, e23b0d3c, 87cc830c | Five scripts of open bugs are narrowed to what is left of them. **Stands.** |
+| 87cc830c, 19f04db8, 93308c0b, e35fc306, ba4b5d57, 450e8825, 37d5e99e | They delete the scripts of mended bugs, each of which has a test. **Stands.** |
+| 87cc830c, 04eb4c5c, 5d736910, ba4b5d57, 01ba0ea1, 5ff6d1d3, 4f27e828 | Forced by a signature or a lint, or moved to a helper. **Stands.** |
+| c178d138, 45bb196e | In existing tests they change only imports. **Stands.** |
+| 662507d2, 64fbfeb8 | The controllers of three tests get `--new-farm`, a follower among them, and five scripts find the project's Python. **Stands.** |
