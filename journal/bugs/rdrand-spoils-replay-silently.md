@@ -36,11 +36,11 @@
 
 ## Trapping stores after all
 
-Twice we had argued that a trap at each store to code is too dear. A third model built it on [seals](../seals.md), and it is not.
+Twice we had argued that a trap at each store to code is too dear. A third model built it on [seals](../seals.md), and in real time it is not. But [it shows on the clock](stores-beside-generated-code-are-charged-for-hidden-faults.md), so only the first are trapped.
 
-- **Fix:** Every page of generated code is sealed as it opens. Before a store breaks the seal, through any mapping or `write`, all its bytes are searched, and it closes again.
+- **Fix:** A page of generated code is sealed as it opens. Before a store breaks the seal, through any mapping or `write`, all its bytes are searched, and it closes again.
 - **Test:** The case `erase` of `telltales::so_does_one_that_adds_code_to_a_page_which_has_run_often`. The third reproducer passed too.
-- **Left:** A page closes for stores only 2,000 times, or a trampoline beside busy data would take two faults a call for ever. The first stack, shared anonymous memory and a page with the bytes of `rdtsc` have no seals.
+- **Left:** A process's pages close for stores only 100 times, and at most so many are watched. So a JIT is soon past that. The first stack, shared anonymous memory and a page with the bytes of `rdtsc` have no seals.
   A function with neither table nor symbol is still not searched. The reproducer now rewrites its page 2,100 times first, and stays open.
 
 These are seconds of real time on one core of a crowded VM, with debug builds in turn, and with no such limit. All stayed replayable.

@@ -225,3 +225,13 @@ fn the_dynamic_linker_reads_as_its_file_does() {
     let scratch = Scratch::new();
     scratch.compile("programs/linkers_code.c", &[]).run(&program_episode("1m", &[]), &[]).ok();
 }
+
+#[test]
+fn code_that_is_written_and_run_by_turns_takes_few_faults() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/appending.c", &[]).run(&program_episode("1m", &[]), &[]).ok();
+    let on_linux = std::process::Command::new(scratch.path("program")).output().unwrap().stdout;
+    let [guest_us, linux_us] =
+        [scratch.stdout("episode", "guest"), String::from_utf8(on_linux).unwrap()].map(|us| us.parse::<u64>().unwrap());
+    assert!(guest_us < 15 * linux_us, "{guest_us} µs, and {linux_us} on Linux");
+}

@@ -4,7 +4,7 @@
 //! right to run on the host. A fault opens it, and the code is followed from where the thread came in. The first pages to
 //! be opened close again at the next call, since they may gain code or be entered elsewhere. Since the same can happen
 //! to a page that is open, all its bytes are searched as it closes, and when its mapping or its process ends.
-//! An open page is [sealed](super::seals), and closes before a store to it, so no code is erased unseen.
+//! At first an open page is also [sealed](super::seals), and closes before a store to it, so no code is erased unseen.
 //! Nothing is changed, so no program can tell.
 
 use super::{AddressSpace, Backing, Region, census, patch, space::in_view};
@@ -19,8 +19,8 @@ const MOST_CLOSINGS: u32 = 1000;
 /// Once so many faults have been at pages that had been open, a range that has run is never closed again. A JIT may
 /// change the protection of all its code for each function that it adds.
 const MOST_REOPENINGS: u32 = 2 * MOST_CLOSINGS;
-/// Stores close one page only this often. It may hold a trampoline beside busy data, or an instruction that writes it.
-const MOST_STORES: u32 = 2000;
+/// Stores close a space's pages only this often, since up to 10 µs of each shows on the clock.
+const MOST_STORES: u32 = 100;
 /// Closed pages cut the host's mappings into pieces. With more runs than this, a fault opens its whole region.
 const MOST_RUNS: usize = 2000;
 
@@ -36,8 +36,8 @@ pub(super) struct Generated {
     /// The pages that have ever been opened.
     entered: RefCell<RangeSet<usize>>,
     reopenings: Cell<u32>,
-    /// How often a store has closed each page.
-    stores: RefCell<BTreeMap<usize, u32>>,
+    /// How often a store has closed pages.
+    stores: Cell<u32>,
     has_told: Cell<bool>,
     /// The pages that have [seals](super::seals).
     pub sealed: RefCell<RangeSet<usize>>,
@@ -55,13 +55,13 @@ impl Generated {
     pub fn start_afresh(&self) {
         self.closings.set(0);
         self.reopenings.set(0);
+        self.stores.set(0);
         self.has_told.set(false);
     }
 
     pub fn forget(&self, range: &Range<usize>) {
         self.note_open(range);
         self.entered.borrow_mut().remove(range.clone());
-        self.stores.borrow_mut().extract_if(range.clone(), |_, _| true).for_each(drop);
     }
 
     pub fn note_open(&self, range: &Range<usize>) {
@@ -72,16 +72,20 @@ impl Generated {
         self.reopenings.get() < MOST_REOPENINGS || !self.entered.borrow().overlaps(range)
     }
 
-    fn closes_at_store(&self, page: usize) -> bool {
-        self.stores.borrow().get(&page) < Some(&MOST_STORES)
+    pub fn closes_at_store(&self) -> bool {
+        self.stores.get() < MOST_STORES
     }
 
     /// Call it for pages that have lost their seals, before they are protected anew.
     pub fn close_for_store(&self, pages: Range<usize>) {
-        for page in pages.step_by(PAGE).filter(|page| self.closes_at_store(*page)) {
-            *self.stores.borrow_mut().entry(page).or_default() += 1;
-            self.closed.borrow_mut().insert(page..page + PAGE);
-        }
+        self.stores.update(|count| count + 1);
+        self.closed.borrow_mut().insert(pages);
+    }
+
+    /// Each seal may cost a fault, so there are no more than stores are left.
+    fn may_watch_more(&self) -> bool {
+        let sealed_pages = || self.sealed.borrow().iter().map(Range::len).sum::<usize>() / PAGE;
+        self.closes_at_store() && sealed_pages() < (MOST_STORES - self.stores.get()) as usize
     }
 
     /// The most runs of closed or sealed pages that can cut a region.
@@ -149,7 +153,7 @@ impl AddressSpace {
         self.unfold(&range);
         let opened = if generated.closed.borrow().len() > MOST_RUNS { region.clone() } else { region.clipped(&range) };
         generated.note_open(&(opened.start..opened.end));
-        if opened.bytes() == PAGE && !self.seal_to_keep_counter(&opened) && generated.closes_at_store(page) {
+        if opened.bytes() == PAGE && !self.seal_to_keep_counter(&opened) && generated.may_watch_more() {
             self.seal(&opened);
         }
         self.protect_anew(&opened);

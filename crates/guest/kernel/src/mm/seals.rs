@@ -57,16 +57,13 @@ impl AddressSpace {
         let runs: Vec<_> = self.generated.sealed.borrow().overlapping(range).map(|run| common(run, range)).collect();
         self.generated.sealed.borrow_mut().remove(range.clone());
         for part in runs.iter().flat_map(|run| self.within(run)) {
-            if part.is_generated_code() {
+            if part.is_generated_code() && self.generated.closes_at_store() {
                 self.search_open_code(&(part.start..part.end));
                 self.generated.close_for_store(part.start..part.end);
-            }
-            if counter::is_lifted() {
-                self.counter.note_broken_seal();
-                self.keep_from_running(part);
             } else {
-                self.protect_anew(&part);
+                self.counter.note_broken_seal();
             }
+            if counter::is_lifted() { self.keep_from_running(part) } else { self.protect_anew(&part) }
         }
         !runs.is_empty()
     }

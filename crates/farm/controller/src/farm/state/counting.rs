@@ -146,6 +146,9 @@ impl Farm {
             true => Demand {
                 cores: if paused {
                     0.0
+                } else if cluster.batch().is_none() {
+                    // It may never end, so it must keep no core from the queue that it does not use.
+                    part.load.busy_cores.unwrap_or(expected.cores / cluster.parts.len() as f64).max(LEAST_WORKING_CORES)
                 } else {
                     let measured = part.load.busy_cores.map(|busy| Demand::cores_of_part(busy, cluster.parts.len()));
                     measured.unwrap_or(expected.cores).max(LEAST_WORKING_CORES)
