@@ -25,7 +25,7 @@ As it is, the replay itself says that it differs, with exit code 3.
 
 A third model asked when a reader is known to be done with a mark, and not whether its page may run.
 
-- **Fix:** A lifted mark gets a wire two pages above it. A read of that wire's first 256 bytes is a reader that has passed, and the mark comes back behind a new wire, so a later check lifts it again.
+- **Fix:** A lifted mark gets a wire two pages above it. A read of that wire's first 256 bytes is a reader that has passed, and [at the page's next fetch](self-check-in-three-streams-sees-a-mark.md) the mark comes back behind a new wire, so a later check lifts it again.
   A read further in is taken for a table, and the wire moves up. A page that had not run also loses its right to, and its first fetch brings the mark back.
 - **A wrong guess:** The wire above alone passed our test and failed the script five times of five, since that stops reading on the mark's own page.
 - **Only argued:** To bring marks back at the next call. A signal in the middle of a check would then make a certified library refuse to start, now and then.
@@ -33,3 +33,4 @@ A third model asked when a reader is known to be done with a mark, and not wheth
 - **Cost:** A few faults for each marked page and check. It was not measured.
 - **Left, by reading:** A file whose code is given another protection, and a page that had run where the reader stops short of the wire above. They go with [the other unsearched code](rdrand-spoils-replay-silently.md).
   A check would see a mark if it first ran that page while it was reading the same page below the mark.
+  A tester, also a model, showed three more: a check that reads backwards, over 64 checks, and pages that are dropped after one. `reproducers/open/rdrand-after-some-self-checks-spoils-replay-silently.sh` has them, and only the first still shows.

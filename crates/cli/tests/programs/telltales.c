@@ -92,6 +92,8 @@ int main(int count, char **arguments) {
             if (!reads_as_built()) return 1;
             for (int offset = 0; strcmp(arguments[2], "last") && offset < 50000; offset++) value += draw[offset];
         }
+        // A check in several streams reads the mark after what lies above it.
+        if (*draw != 0x0f) return 1;
         if (count > 3) ((void (*)(void))draw)();
 #endif
     } else if (!strcmp(arguments[1], "lsl")) {

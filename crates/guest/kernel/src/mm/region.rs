@@ -153,6 +153,7 @@ pub(super) struct Regions {
     by_start: BTreeMap<usize, Region>,
     /// Their addresses, with neighbours joined, so that thousands of threads' stacks are one step in a search for room.
     taken: RangeSet<usize>,
+    taken_bytes: usize,
     /// The address of each extent that is mapped, and of some that were. It spares most searches for one.
     extents: BTreeSet<usize>,
     /// Whether any has been a shared one that could be written.
@@ -189,7 +190,7 @@ impl Regions {
     }
 
     pub fn bytes(&self) -> usize {
-        self.taken.iter().map(Range::len).sum()
+        self.taken_bytes
     }
 
     pub fn count(&self) -> usize {
@@ -243,6 +244,7 @@ impl Regions {
         }
         if !removed.is_empty() && !range.is_empty() {
             self.taken.remove(range.clone());
+            self.taken_bytes -= removed.iter().map(|region| region.clipped(range).bytes()).sum::<usize>();
         }
         removed
     }
@@ -252,6 +254,7 @@ impl Regions {
         self.has_shared |= region.shared && region.may_write;
         if region.bytes() > 0 {
             self.taken.insert(region.start..region.end);
+            self.taken_bytes += region.bytes();
         }
         if self.extents.len() > 2 * self.count() {
             self.extents = self.iter().filter_map(Region::extent).map(|extent| Rc::as_ptr(extent).addr()).collect();

@@ -4,8 +4,8 @@
 //! page below each patch is a *wire*, with no access on the host. If it turns out to run, the wire moves down. If it is read,
 //! that mapping's patches above it go for good. So do all those of a small mapping that has no page left for a wire.
 //!
-//! Only the marks of telltales come back, since no replay is safe without them. That is when the reader comes to a wire above them,
-//! or when their page first runs.
+//! Only the marks of telltales come back, since no replay is safe without them. That is when their page next runs. One that had
+//! run before may hold the reader's own code, so it runs freely until the reader has come to a wire above it.
 //!
 //! A fault at a wire ends a burst, and the kernel's own loads leave wires as they are. So a replay has the same ones.
 
@@ -41,6 +41,14 @@ pub(super) struct Wires {
     /// Those of them that are to come back, and how often some have.
     lifted: BTreeMap<usize, [Vec<u8>; 2]>,
     returns: u32,
+}
+
+impl Wires {
+    /// The pages that lack their marks.
+    fn unmarked(&self, range: Range<usize>, are_running: bool) -> Vec<Range<usize>> {
+        let pages = self.lifted.range(range).map(|(address, _)| page_floor(*address));
+        pages.filter(|page| self.running.contains(page) == are_running).map(|page| page..page + PAGE).collect()
+    }
 }
 
 impl Region {
@@ -101,9 +109,7 @@ impl AddressSpace {
 
     /// The pages that lack their marks and have yet to run. They can only be read.
     pub(super) fn unmarked_in(&self, range: &Range<usize>) -> Vec<Range<usize>> {
-        let wires = self.wires.borrow();
-        let pages = wires.lifted.range(range.clone()).map(|(address, _)| page_floor(*address));
-        pages.filter(|page| !wires.running.contains(page)).map(|page| page..page + PAGE).collect()
+        self.wires.borrow().unmarked(range.clone(), false)
     }
 
     pub(super) fn is_wire_to_fetch(&self, address: usize) -> bool {
@@ -141,7 +147,7 @@ impl AddressSpace {
 
     fn lay_wires_above_lifted(&self, region: &Region) {
         let (wires, end) = (self.wires.borrow(), region.backed().end);
-        let starts = wires.lifted.range(region.start..end).map(|(address, _)| page_floor(*address) + PASSED_BYTES);
+        let starts = wires.unmarked(region.start..end, true).into_iter().map(|page| page.start + PASSED_BYTES);
         let gaps = starts.filter(|start| *start < end).filter_map(|start| wires.running.gaps(&(start..end)).next());
         let pages = Vec::from_iter(gaps.map(|gap| gap.start));
         drop(wires);
@@ -155,7 +161,8 @@ impl AddressSpace {
         self.bar_again(&(page..region.end));
         let mut wires = self.wires.borrow_mut();
         let behind = region.start..(page + PAGE - PASSED_BYTES).max(region.start);
-        if wires.lifted.range(behind.clone()).next().is_none() {
+        let passed = wires.unmarked(behind.clone(), true);
+        if passed.is_empty() {
             return;
         }
         if address - page >= FIRST_BYTES || wires.returns == MOST_RETURNS {
@@ -163,8 +170,9 @@ impl AddressSpace {
             return wires.running.insert(page..page + PAGE);
         }
         wires.returns += 1;
+        passed.into_iter().for_each(|page| wires.running.remove(page));
         drop(wires);
-        self.bring_marks_back(region, behind);
+        self.bar_again(&behind);
     }
 
     fn bring_marks_back(&self, region: &Region, range: Range<usize>) {
@@ -172,11 +180,6 @@ impl AddressSpace {
         for (at, [mark, opcode]) in marks {
             patch::overwrite_code(at, &mark, region.protection).expect("it was written before");
             self.note_patch(at, &mark, &opcode);
-            if self.wires.borrow().running.contains(&at) {
-                self.lay_wire_below(region, page_floor(at));
-            } else {
-                self.add_wire(region, page_floor(at));
-            }
         }
     }
 
