@@ -11,3 +11,5 @@
 **Test.** `a_bit_that_is_flipped_on_its_way_condemns_no_object` flips each read of a salvage, a backup and a status in turn.
 
 **Cost and limits.** A damaged object is read up to four times, and a backup reads results of store format 1 twice. An upload is still judged by one reading. It then counts as missing, until it is sent again or is read again a minute later.
+
+**What failed.** A model that tested this fix found that the reader of an ending did not ask again, so one bad reading of its own copy ended a backup with 3.

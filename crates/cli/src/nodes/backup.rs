@@ -2,7 +2,7 @@
 
 use super::{
     place::Place,
-    up::{ENV_FILE, TOKEN_FILE, is_farms_env, write_secret},
+    up::{ENV_FILE, TOKEN_FILE, UNUSED_TOKEN_FILE, is_farms_env, write_secret},
 };
 use crate::{
     exit::{Exit, Failure, Result},
@@ -99,10 +99,13 @@ impl Restore {
             _ => Ok(None),
         };
         // An `up` that was started meanwhile would draw another.
-        let added = copy_token(false)?;
+        let added = copy_token(self.farm.data.as_ref().is_some_and(|data| data.join(UNUSED_TOKEN_FILE).exists()))?;
+        let unused = added.as_ref().map(|token| token.with_file_name(UNUSED_TOKEN_FILE));
+        unused.iter().try_for_each(|file| fs::write(file, "").map_err(Failure::writing(file)))?;
         let summary = finish(backup::restore(&objects, &backup).inspect_err(|error| {
-            added.filter(|_| error.kind == ErrorKind::BadInput).map(fs::remove_file);
+            added.filter(|_| !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Conflict)).map(fs::remove_file);
         }))?;
+        let _ = unused.map(fs::remove_file);
         // The same farm's token may have been changed on purpose.
         let env = copy_token(summary.replaced_another)?.map(|token| token.with_file_name(ENV_FILE));
         let _ = env.filter(|env| is_farms_env(env)).map(fs::remove_file);

@@ -23,6 +23,8 @@ use std::{
 };
 
 pub const TOKEN_FILE: &str = "token";
+/// While it is there, the token is one that no farm in this folder has had, and a restore replaces it.
+pub const UNUSED_TOKEN_FILE: &str = "token-is-unused";
 pub const ENV_FILE: &str = "env";
 const TOKEN_LOOK_GAP: Duration = Duration::from_millis(500);
 const ENV_START: &str = "export LOCKSTEP_SERVER=";
@@ -121,6 +123,7 @@ impl Up {
                 page: Page { code: Some(code), ..page },
             };
             let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
+            let _ = fs::remove_file(self.data.join(UNUSED_TOKEN_FILE));
             write_secret(&env, &variables).map_err(Failure::writing(&env))?;
             printer.value(
                 &serde_json::json!({ "server": url, "token": token, "hosts": self.hosts, "env": env.to_string_lossy(), "page": link }),

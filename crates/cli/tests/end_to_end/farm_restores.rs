@@ -219,3 +219,18 @@ fn one_restore_mends_a_store_that_has_gone_back_to_within_another() {
     let _controller = nodes.controller(0, &flags);
     assert_eq!(batches(&nodes), ["before"]);
 }
+
+#[test]
+fn a_restore_that_does_not_end_leaves_no_token_in_the_way_of_the_next() {
+    let farm = Farm::up(0);
+    farm.lockstep(&["backup", "--data", "farm", "backup"]).ok();
+    farm.shell("cp -a backup cut; printf leaked > cut/token; cp -a cut spoilt; echo >> spoilt/backup");
+    farm.lockstep(&["restore", "--data", "data", "spoilt"]).exits(3);
+    assert!(!farm.path("data/token").exists());
+    farm.shell("rm cut/backup; mkfifo cut/backup");
+    let mut cut = spawn(farm.command(&["restore", "--data", "data", "cut"]));
+    eventually("it has begun", || farm.path("data/token").exists().then_some(()));
+    kill(&mut cut);
+    farm.lockstep(RESTORE).ok();
+    assert_eq!(farm.read("data/token"), farm.read("farm/token"));
+}

@@ -103,14 +103,14 @@ async fn read_as<T: DeserializeOwned + Send + 'static>(
     read_intact(|| bucket.get(object), open).await
 }
 
-/// Fetches an object once more if it seems damaged, since that may have happened on its way.
+/// Fetches an object once more if it seems damaged or cut, since that may have happened on its way.
 pub async fn read_intact<B, T, F, O>(fetch: impl Fn() -> F, open: impl Fn(B) -> O) -> Result<T>
 where
     F: Future<Output = Result<B>>,
     O: Future<Output = Result<T>>,
 {
     match open(fetch().await?).await {
-        Err(error) if error.kind == ErrorKind::Damaged => {}
+        Err(error) if matches!(error.kind, ErrorKind::Damaged | ErrorKind::Unavailable) => {}
         opened => return opened,
     }
     open(fetch().await?).await

@@ -10,7 +10,7 @@ mod notes;
 
 pub use notes::Notes;
 
-use crate::{farm::revoke, journal::Journal, objects::Mark, store::Write};
+use crate::{farm::revoke, import::last_submission, journal::Journal, objects::Mark, store::Write};
 use lockstep_api::{Error, ErrorKind, FarmId, Position, Result};
 use lockstep_state::{REVOCATIONS, Records, State};
 use notes::Memory;
@@ -91,13 +91,15 @@ pub fn check_against(state: &State, seen: Position, place: &str) -> Result<()> {
     }
 }
 
-/// Fails if an agent comes from a copy that was restored while this leader led, as for a trial. This store has not gone
-/// back, so only that agent is turned away. The commit fails if it is this store that was restored.
+/// Fails if an agent comes from a copy that was restored while this leader led, and that the farm has gone on without,
+/// as after a trial. Only that agent is turned away. The commit fails if it is this store that was restored.
 pub async fn refuse_copy(journal: &Journal, seen: Position, led_for: Duration) -> Result<()> {
     let (key, own) = (format!("{COPIES}{}", seen.epoch), journal.state().position());
     let since_us = crate::farm::date().saturating_sub(led_for).as_micros() as u64;
     // A restore's date numbers its epoch.
-    let is_new = seen.epoch > own.epoch && seen.epoch.min(seen.date_us) > since_us;
+    let has_gone_on =
+        || last_submission(&journal.state().records).is_ok_and(|date| date.as_micros() > seen.epoch.into());
+    let is_new = seen.epoch > own.epoch && seen.epoch.min(seen.date_us) > since_us && has_gone_on();
     let is_known = journal.state().records.get(&key) == Ok(Some(()));
     if seen.farm != own.farm || journal.state().follows(seen) || !(is_new || is_known) {
         return Ok(());

@@ -24,8 +24,8 @@ impl Objects {
 
     /// A value that the farm can do without.
     pub(super) async fn read_if_whole<T: DeserializeOwned>(&self, path: Path) -> Result<Option<T>> {
-        let read = async { Ok::<Vec<u8>, Error>(self.read_checked(path).await?.map_ok(Vec::from).try_concat().await?) };
-        match read.await {
+        let gather = |body: ByteStream| async { Ok::<Vec<u8>, Error>(body.map_ok(Vec::from).try_concat().await?) };
+        match lockstep_state::read_intact(|| self.read_checked(path.clone()), gather).await {
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(None),
             bytes => Ok(serde_json::from_slice(&bytes?).ok()),
         }

@@ -226,8 +226,25 @@ impl Programs {
             "a member sees /usr, /bin, /sbin, /lib and its `files`: install the program, or add it to `files`"
                 .to_owned()
         };
-        Err(Invalid::new("command", format!("`{}` cannot run `{program}`", member.name), help))
+        Err(Invalid::new("command", cannot_run(member, program), help))
     }
+
+    /// Whether a host's refusal is of this member's program, and another host may have that.
+    pub fn may_be_elsewhere(member: &Member, refusal: &str) -> bool {
+        let is_hosts =
+            |path: PathBuf| is_in_base(&path) && !member.files.iter().any(|file| path.starts_with(&file.path));
+        let program = member.command.first().filter(|program| refusal.contains(&cannot_run(member, program)));
+        !member.has_image() && program.is_some_and(|program| member.paths_of(program).any(is_hosts))
+    }
+}
+
+fn cannot_run(member: &Member, program: &str) -> String {
+    format!("`{}` cannot run `{program}`", member.name)
+}
+
+fn is_in_base(path: &Path) -> bool {
+    let top = path.iter().nth(1).and_then(|top| top.to_str()).unwrap_or_default();
+    ["usr", "bin", "sbin", "etc"].contains(&top) || top.starts_with("lib")
 }
 
 /// The host paths that may back a guest path.
@@ -236,7 +253,5 @@ fn on_host(member: &Member, path: &Path) -> Vec<PathBuf> {
         (Source::Local(source), Ok(rest)) => Some(source.iter().chain(rest).collect()),
         _ => None,
     });
-    let top = path.iter().nth(1).and_then(|top| top.to_str()).unwrap_or_default();
-    let in_base = ["usr", "bin", "sbin", "etc"].contains(&top) || top.starts_with("lib");
-    given.chain(in_base.then(|| path.to_owned())).collect()
+    given.chain(is_in_base(path).then(|| path.to_owned())).collect()
 }

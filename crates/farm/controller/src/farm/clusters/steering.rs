@@ -158,12 +158,14 @@ impl<'a> Steering<'a> {
         Ok(status)
     }
 
-    /// A refusal is not the caller's mistake while a host that may do better could not be asked.
+    /// A refusal is not the caller's mistake while a host that may have the program could not be asked.
     fn blame(self, refusal: Error, unfit: &[String], episode: &Episode) -> Error {
         let farm = self.leader.farm();
         let is_out = |host: &Host| host.is_expected() && (!host.is_open() || episode.spread.is_none_or(|it| it == 1));
+        let is_hosts_own =
+            episode.members.iter().any(|member| lockstep_episode::Programs::may_be_elsewhere(member, &refusal.message));
         match farm.hosts.iter().find(|(name, host)| is_out(host) && !unfit.contains(name)) {
-            Some((_, host)) if refusal.kind == ErrorKind::BadInput && unfit.len() < MOST_UNFIT => {
+            Some((_, host)) if is_hosts_own && unfit.len() < MOST_UNFIT => {
                 ErrorKind::NoRoom.because(format!("{refusal}. There is no place for it on {}", host.why_closed()))
             }
             _ => refusal,
