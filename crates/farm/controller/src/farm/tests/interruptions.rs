@@ -366,7 +366,7 @@ async fn a_bit_that_is_flipped_on_its_way_condemns_no_object() {
             assert_eq!(lockstep_state::salvage(&*objects.state()).await, Ok(store.state().await));
             assert_eq!(back_up(&objects, &backup.objects()).await.unwrap().unreadable, [""; 0]);
             assert_eq!(backup.under("").await, expected.under("").await);
-            assert!(objects.status(id).await.err().is_none_or(|error| error.kind == ErrorKind::Unavailable));
+            objects.status(id).await.unwrap();
             if !view.has_struck() {
                 break;
             }
@@ -391,9 +391,12 @@ async fn a_session_stays_signed_out_over_a_restore() {
 async fn an_agent_from_a_copy_is_turned_away_only_if_a_leader_has_led_since_before_that_began() {
     let (store, _) = farm().await;
     let (own, now_us) = (store.state().await.unwrap().position(), crate::farm::date().as_micros() as u64);
-    let seen = lockstep_api::Position { epoch: now_us, entry: now_us + 1, date_us: now_us, ..own };
-    // The last leader knows of it from the one before.
-    for (led_s, is_refused) in [(0, false), (86_400, true), (0, true)] {
+    // The farm took its batch after the earlier date. The last leader knows of that copy from the one before.
+    let early_us = now_us - 3_600_000_000;
+    for (date_us, led_s, is_refused) in
+        [(now_us, 86_400, false), (early_us, 0, false), (early_us, 86_400, true), (early_us, 0, true)]
+    {
+        let seen = lockstep_api::Position { epoch: date_us, entry: date_us + 1, date_us, ..own };
         let hear = async |leader: &Arc<Leader>| {
             Ok(crate::identity::refuse_copy(&leader.journal, seen, Duration::from_secs(led_s)).await.is_err())
         };

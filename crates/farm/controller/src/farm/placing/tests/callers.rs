@@ -4,9 +4,13 @@ use super::*;
 
 #[tokio::test]
 async fn a_start_is_bad_input_only_once_every_host_has_refused_it() {
-    for (refusals, is_drained, error) in
-        [(1, false, None), (1, true, Some(ErrorKind::NoRoom)), (2, false, Some(ErrorKind::BadInput))]
-    {
+    let (program, build) = ("`m` cannot run `true`", "it was saved by another build");
+    for (refusals, why, is_drained, error) in [
+        (1, program, false, None),
+        (1, program, true, Some(ErrorKind::NoRoom)),
+        (2, program, false, Some(ErrorKind::BadInput)),
+        (1, build, true, Some(ErrorKind::BadInput)),
+    ] {
         placing(&Stores::new(), async |leader| {
             let [mut one, mut other] = ["one", "other"].map(|name| FakeAgent::join(leader, name));
             Hosts::of(leader).drain("other", is_drained).unwrap();
@@ -14,7 +18,7 @@ async fn a_start_is_bad_input_only_once_every_host_has_refused_it() {
                 for nth in 0.. {
                     let (call, agent) = tokio::select! { call = one.next_call() => (call, &one), call = other.next_call() => (call, &other) };
                     let answer = match call.request {
-                        _ if nth < refusals => Err(ErrorKind::BadInput.because("it lacks the program")),
+                        _ if nth < refusals => Err(ErrorKind::BadInput.because(why)),
                         Request::Command(_) => Ok(status(0)),
                         _ => Ok(Answer::Done),
                     };
