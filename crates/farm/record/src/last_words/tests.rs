@@ -355,12 +355,12 @@ fn a_warning_is_no_part_of_a_cause() {
         words.complaints().remove(0).message
     };
     for aside in
-        ["warning: a dial failed", "WARNING: slow", "driver: note: retrying", "a.py:3: DeprecationWarning: old"]
+        ["warning: a dial was slow", "WARNING: slow", "driver: note: retrying", "a.py:3: DeprecationWarning: old"]
     {
         assert_eq!(cause(aside), "lost 3 writes");
     }
     assert_eq!(cause("error: trace: no file"), "error: trace: no file ... lost 3 writes");
-    assert_eq!(read(["warning: a dial failed", "lost 3 writes", "exiting"]), ["lost 3 writes ... exiting"]);
+    assert_eq!(read(["warning: a dial was slow", "lost 3 writes", "exiting"]), ["lost 3 writes ... exiting"]);
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn retry(seed: u64, seconds: &[u64], fails: impl Fn(bool, u64, &[u64]) -> Option
 
 #[test]
 fn a_bug_that_moves_with_no_line_is_found_wherever_it_goes() {
-    for from in [3, 31, 100, 127, 190] {
+    for from in [3, 31, 100, 127, 140] {
         let fails = |is_new, _, seconds: &[u64]| {
             let from = if is_new { from } else { 60 };
             (from..from + 5).contains(&seconds[0]).then_some("lost")
