@@ -45,7 +45,7 @@ A bug that moved while no line moved with it was still called fixed.
 | Aim by flushes or packets as by lines | Not built. It finds only bugs that have such a mark |
 | Shift the faults only as far as a sweep allows | Rejected on paper. A file with no sweep allows 5 s, and the case in hand had moved by 40 |
 | Shift them all over the run, and count any failure | Rejected on paper. A restart during a driver's last check fails a correct program |
-| The same, but count only this failure, and only if the old programs do not have it with that plan | Chosen |
+| The same, but count only this failure, and only if the old programs do not have it with that plan | Chosen, and then [kept out of the last quarter](bugs/retry-fails-a-true-fix-that-takes-longer.md) and [made to doubt](bugs/retry-says-fixed-of-half-a-fix-within-the-searchs-window.md) |
 
 Each time halves one of the longest gaps left, so a retry that goes on gets finer. The control is one run, so a correct program that fails in the same words
 at an unfair time, and only now and then, can get `still_fails`. Its folder then shows that run.

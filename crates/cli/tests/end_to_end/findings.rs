@@ -183,3 +183,24 @@ fn a_steered_failure_comes_back_however_long_its_program_takes_to_draw() {
     farm.write("e.toml", episode.replace("1 second", "5"));
     farm.lockstep(&["retry", "out/e.failure-1", "e.toml", "--runs", "2"]).exits(1);
 }
+
+#[test]
+fn a_retry_counts_from_each_runs_own_setup_and_uses_all_of_a_searchs_time() {
+    let farm = Farm::up(1);
+    let episode = r#"computing = 'free'
+        fork_at = 'setup_complete'
+        vars = { setup = 100, from = 0, lasting = 200 }
+        fault = [{ at = '0s', clock = { member = 'c', ahead = '1s' } }]
+        sweep = [{ count = 1, actions = ['restart'], members = ['s'] }]
+        member = [{ name = 'c', verdict = true, command = ['sleep', '{setup}', '400'] },
+            { name = 's', command = ['sh', '/s', '{setup}', '{from}', '{lasting}'], files = { '/s' = 's' } }]"#;
+    let server = r#"[ -e /torn ] && exit 1; [ -e /ready ] && exec sleep 1h
+        weak() { : > /torn; sync; sleep $1; rm /torn; sync; }
+        weak $1; : > /ready; sync; echo '{"antithesis_setup": {"status": "complete"}}' > /run/lockstep/assertions
+        sleep $2; [ $3 = 0 ] || weak $3; sleep 1h"#;
+    farm.write("e.toml", episode).write("s", server).lockstep(&["run", "e.toml", "--seed", "1"]).exits(1);
+    for (change, code) in [("lasting=0", 0), ("from=150", 1)] {
+        farm.lockstep(&["retry", "out/e.sweep-0", "e.toml", "--runs", "3", "--set", "setup=300", "--set", change])
+            .exits(code);
+    }
+}

@@ -11,6 +11,8 @@ use itertools::Itertools;
 use std::{io, path::Path};
 
 const WRITES_READ: u64 = 256;
+/// If so many lines differ only in a few words, those are keys or names.
+const VARIANTS: usize = 4;
 const BYTES_READ: u64 = 1 << 20;
 
 /// Gives each member whose command has not ended its `hung_after`.
@@ -38,7 +40,20 @@ fn telling_line(lines: Vec<Line>, end_ns: u64) -> Option<String> {
     let is_looping = longest_gap_ns.is_some_and(|gap_ns| end_ns.saturating_sub(last.1) / 2 <= gap_ns);
     let regular = rounds.iter().filter(|line| is_looping && 2 * counts[&line.0] >= counts[&last.0]);
     let letters = |text: &str| text.chars().filter(|letter| letter.is_alphabetic()).count();
-    Some(regular.max_by_key(|line| (letters(&line.2), line.0)).unwrap_or(last).2.trim().to_owned())
+    let telling = regular.max_by_key(|line| (letters(&line.2), line.0)).unwrap_or(last);
+    Some(without_keys(&telling.2, lines.iter().unique_by(|line| line.0).map(|line| &*line.2)))
+}
+
+/// `others` has a line of each shape.
+fn without_keys<'a>(line: &str, others: impl Iterator<Item = &'a str>) -> String {
+    let shapes = |text: &str| text.split_whitespace().map(shape).collect_vec();
+    let own = shapes(line);
+    let differences = |other: Vec<u32>| own.iter().zip(other).positions(|(own, other)| *own != other).collect_vec();
+    let variants = others.map(shapes).filter(|other| other.len() == own.len()).map(differences);
+    let variants = variants.filter(|places| places.len() <= (own.len() + 1) / 3).collect_vec();
+    // Go's line names the test that hangs.
+    let keys = if variants.len() < VARIANTS || line.starts_with("=== ") { Vec::new() } else { variants.concat() };
+    line.split_whitespace().enumerate().map(|(nth, word)| if keys.contains(&nth) { "…" } else { word }).join(" ")
 }
 
 #[cfg(test)]
@@ -50,6 +65,12 @@ mod tests {
         let line =
             |(at_ns, text): (u64, &&str)| Line { at_ns, stream: crate::output::Stream::Stdout, text: (*text).into() };
         telling_line((0..).zip(texts).map(line).collect(), texts.len() as u64 + silent_ns).unwrap()
+    }
+
+    #[test]
+    fn random_keys_are_no_part_of_it() {
+        assert_eq!(of(&["begun", "put kqz", "put wmt", "put hhy", "put zpo"], 100), "put …");
+        assert_eq!(of(&["awaiting election", "awaiting backup"], 100), "awaiting backup");
     }
 
     #[test]

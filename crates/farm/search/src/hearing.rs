@@ -6,12 +6,15 @@ use crate::{
     run::{self, Run},
     shrink::{Bounds, Failed, Shrinker, Ticket},
 };
+use itertools::Itertools;
 use lockstep_api::{ClusterId, FailureKind, Finding, Goal, NoVerdictKind, SignCount};
 use lockstep_episode::Span;
 use lockstep_record::{Outcome, Record};
 use std::time::Duration;
 
 const MAX_FINDINGS: usize = 50;
+/// One hang may come after any of many lines. Past so many findings of a member, its hangs count as one of those.
+const MAX_HANGS: usize = 5;
 const MAX_ASSERTIONS: usize = 10_000;
 const MAX_OVERRUNS: usize = 100;
 
@@ -94,7 +97,7 @@ impl Search {
     /// A try that fails in a new way is a finding of its own, unless it lacks faults that the episode always has.
     fn hear_of_try(&mut self, elapsed: Duration, finding: usize, ticket: Ticket, run: Run, record: &Record) -> bool {
         self.status.shrink_runs += 1;
-        let new = self.tally.unmuted(record).find(|failure| !self.knows(failure));
+        let new = self.tally.unmuted(record).find(|failure| self.finding_of(failure).is_none());
         let (shrinker, faults) = (&mut self.found[finding].shrinker, Span::flatten(&run.plan.spans));
         let (bounds, is_best) = (shrinker.bounds().clone(), shrinker.hear(&self.base, ticket, run.clone(), record));
         let Some(failure) = new else { return is_best };
@@ -157,8 +160,7 @@ impl Search {
     ) -> bool {
         let (mut keep, mut is_counted) = (false, failures.is_empty());
         for failure in failures {
-            let known =
-                self.found.iter().position(|found| failure::alike(&self.base, &found.finding.failure, &failure));
+            let known = self.finding_of(&failure);
             let failed = Failed::new(run.clone(), failure, record);
             is_counted |= known.is_some() || self.has_room();
             if let Some(found) = known.map(|place| &mut self.found[place]) {
@@ -173,8 +175,11 @@ impl Search {
         keep
     }
 
-    fn knows(&self, failure: &FailureKind) -> bool {
-        self.found.iter().any(|found| failure::alike(&self.base, &found.finding.failure, failure))
+    fn finding_of(&self, failure: &FailureKind) -> Option<usize> {
+        let known = || self.found.iter().map(|found| &found.finding.failure);
+        let mut hangs = known()
+            .positions(|it| it.outcome == Outcome::Timeout && failure::alike_in_any_build(&self.base, it, failure));
+        known().position(|it| failure::alike(&self.base, it, failure)).or_else(|| hangs.nth(MAX_HANGS - 1))
     }
 
     fn has_room(&self) -> bool {

@@ -171,6 +171,9 @@ impl Search {
             failure::distinct(old, choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default()).into_iter();
         match (self.settings.goal, meant.next()) {
             (Goal::Retry, Some(first)) => {
+                let (old, record) = setup::in_times_of(new, old.clone(), settings.record.clone());
+                let (old, settings) = (&old, &RetrySettings { record, failure: None, runs: settings.runs });
+                self.base.after_setup = old.after_setup;
                 Self { retry: Some(Retry::new(old, new, settings, first, meant.collect())), ..self }
             }
             (_, wanted) => Self { wanted, ..self },

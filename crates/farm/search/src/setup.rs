@@ -4,6 +4,7 @@
 //! recording has that run's set-up, so it goes out in cluster time, and can start from kept trunks like any other.
 
 use crate::run::Job;
+use lockstep_episode::Episode;
 use lockstep_record::Record;
 
 /// What came before set-up was complete then reads as time 0.
@@ -23,6 +24,18 @@ pub fn counted_from(setup_ns: u64, mut record: Record) -> Record {
         *at_ns = at_ns.saturating_sub(setup_ns);
     }
     record
+}
+
+/// A run's results are in cluster time. This has them count from its set-up if `file` does, unless a fault came before that.
+pub fn in_times_of(file: &Episode, mut ran: Episode, record: Record) -> (Episode, Record) {
+    let fits =
+        |setup_ns: &u64| file.after_setup && !ran.after_setup && ran.faults.iter().all(|it| it.at_ns >= *setup_ns);
+    let Some(setup_ns) = record.setup_ns.filter(fits) else { return (ran, record) };
+    let faults_ns = ran.faults.iter_mut().map(|fault| &mut fault.at_ns);
+    for at_ns in faults_ns.chain(ran.as_branch.iter_mut().map(|fork| &mut fork.at_ns)) {
+        *at_ns = at_ns.saturating_sub(setup_ns);
+    }
+    (Episode { after_setup: true, ..ran }, counted_from(setup_ns, record))
 }
 
 impl Job {

@@ -15,7 +15,7 @@ const FAREWELLS: &str = "exit,shutting down,shutdown,shut down,abort,terminat,st
 /// After a line with one of these, a farewell is no news.
 const DEATHS: &str = "fatal,panic,critical";
 const ALARMS: &str = "fatal,panic,critical,error,exception,assert,fail,corrupt";
-/// A line of one of these levels tells of nothing that ends a program, whatever it goes on to say.
+/// A line of one of these levels tells of nothing that ends a program, unless it says that something failed.
 const ASIDES: &str = "warning warn note notice hint info debug trace";
 /// A line with only these words, and numbers, says that something failed and not what.
 const SUMMARY_WORDS: &str = "fail failed failure failures error errors test tests check checks run ran passed skipped \
@@ -76,9 +76,9 @@ pub fn is_summary(text: &str) -> bool {
 
 /// Whether it begins with such a level and a colon, perhaps after its program's name.
 pub fn is_aside(text: &str) -> bool {
-    let mut labels =
-        text.split(' ').take(2).map_while(|word| word.strip_suffix(':')).take_while(|it| !mentions(it, ALARMS));
-    labels.any(|label| label.ends_with("Warning") || ASIDES.split(' ').any(|it| it.eq_ignore_ascii_case(label)))
+    let mut labels = text.split(' ').take(2).map_while(|word| word.strip_suffix(':'));
+    !mentions(text, ALARMS)
+        && labels.any(|label| label.ends_with("Warning") || ASIDES.split(' ').any(|it| it.eq_ignore_ascii_case(label)))
 }
 
 /// Whether it begins the report of an exception or a panic.
@@ -235,8 +235,7 @@ impl Ending {
         }
         let said = self.said.pop_back()?;
         let earlier = || self.said.iter().rev().filter(|_| !said.is_thrown && said.mentions(FAREWELLS));
-        let alarms =
-            || earlier().filter(|said| said.mentions(ALARMS) && !is_summary(&said.text) && !is_aside(&said.text));
+        let alarms = || earlier().filter(|said| said.mentions(ALARMS) && !is_summary(&said.text));
         let says_nothing = |said: &Said| has_only(&said.text, &[SUMMARY_WORDS, FAREWELL_WORDS]);
         // What follows an exception may be more of its message, a clean-up, or the true cause.
         let goes_with = |thrown: &&Said| !said.is_thrown && said.at_ns.saturating_sub(thrown.at_ns) <= LAST_BURST_NS;

@@ -359,6 +359,7 @@ fn a_warning_is_no_part_of_a_cause() {
     {
         assert_eq!(cause(aside), "lost 3 writes");
     }
+    assert_eq!(cause("WARNING: check failed: stale"), "WARNING: check failed: stale ... lost 3 writes");
     assert_eq!(cause("error: trace: no file"), "error: trace: no file ... lost 3 writes");
     assert_eq!(read(["warning: a dial was slow", "lost 3 writes", "exiting"]), ["lost 3 writes ... exiting"]);
 }

@@ -12,7 +12,8 @@ use crate::{
     run::{Job, Plan, Run},
     shrink::Bounds,
 };
-use aim::{Aim, Rules};
+use aim::Aim;
+pub(crate) use aim::Rules;
 use lockstep_api::ClusterId;
 use lockstep_episode::{Episode, Sweep, derive_seed, limits::BRANCHES_PER_TRUNK};
 use lockstep_record::Record;

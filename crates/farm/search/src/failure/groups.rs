@@ -23,9 +23,11 @@ impl Fingerprint {
         Signature::of_named(failure).fingerprint()
     }
 
-    /// For one that does not name its member's table.
+    /// For one that does not name its member's table, in a retry. An edit may add a line before a hang, so that is left out.
     pub(crate) fn within(episode: &Episode, failure: &FailureKind) -> Self {
-        Signature::of(episode, failure).fingerprint()
+        let signature = Signature::of(episode, failure);
+        if failure.outcome == lockstep_record::Outcome::Timeout { signature.in_any_build() } else { signature }
+            .fingerprint()
     }
 
     pub(crate) fn in_any_build(self) -> Self {

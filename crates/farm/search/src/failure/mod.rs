@@ -231,6 +231,13 @@ mod tests {
     }
 
     #[test]
+    fn a_retry_knows_a_hang_after_another_line() {
+        let episode = Episode::new("e", vec![Member::new("m", ["true"])]);
+        let hang = |line: &str| FailureKind { message: line.into(), ..FailureKind::new(Outcome::Timeout, "") };
+        assert_eq!(Fingerprint::within(&episode, &hang("begun")), Fingerprint::within(&episode, &hang("flushed")));
+    }
+
+    #[test]
     fn a_run_counts_once_in_a_group() {
         let mut groups = Groups::default();
         groups.add("e", None, &failures("--- FAIL: TestA/1 (0.00s)\n--- FAIL: TestA/2 (0.00s)"), 1);

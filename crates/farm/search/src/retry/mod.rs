@@ -13,13 +13,13 @@ mod target;
 
 use crate::{
     failure::{self, Fingerprint},
-    run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict},
+    run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict, met},
 };
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
-use lockstep_episode::{Episode, Span, derive_seed};
+use lockstep_episode::{Episode, derive_seed, units::format_duration};
 use lockstep_record::{Cause, Outcome, Record};
 use serde::{Deserialize, Serialize};
-use shifts::Shift;
+use shifts::{Shift, Times};
 use side::Side;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use target::{Aimed, Target};
@@ -49,9 +49,8 @@ pub struct Retry {
     /// For each side, the trials whose aimed run failed only in other ways: those ways, and whether it met all its faults.
     #[serde(default)]
     diverted: [Vec<(BTreeSet<Fingerprint>, bool)>; 2],
-    /// From when and until when the new episode's sweeps allow faults, if it has any.
     #[serde(default)]
-    allowed_ns: Option<(u64, u64)>,
+    times: Times,
     /// With the old programs, and with the new.
     sides: [Side; 2],
     /// The least and most that each gets.
@@ -142,7 +141,7 @@ impl Retry {
             companions: in_any_build(old, &failure::all(&settings.record)).collect(),
             otherwise: Vec::new(),
             diverted: Default::default(),
-            allowed_ns: shifts::allowed_ns(new),
+            times: Times::of(new),
             sides,
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
             trials_begun: 0,
@@ -155,7 +154,7 @@ impl Retry {
     pub fn next(&mut self) -> Option<(u32, Job, Plan)> {
         let number = self.ready.pop_front().or_else(|| self.begin())?;
         let Trial { aimed, follow, shifts, is_shifting, .. } = &self.trials[&number];
-        if let Some(Shift { plan, follow, failed }) = shifts.last().filter(|_| *is_shifting) {
+        if let Some(Shift { plan, follow, failed, .. }) = shifts.last().filter(|_| *is_shifting) {
             let episode = plan.episode(&self.sides[usize::from(failed.is_none())].episode, u64::MAX);
             return Some((number, Job { episode, follow: *follow }, plan.clone()));
         }
@@ -223,7 +222,7 @@ impl Retry {
                 missed => trial.was_cut_short = missed.is_some() || !self.target.is_whole(&trial.aimed),
             }
             if number % 2 == 1 && self.target.is_whole(&trial.aimed) {
-                trial.shifts = shifts::of_trial(&run, number / 2, self.runs[0], self.target.window_ns()[0]);
+                trial.shifts = self.times.shifts(&side.episode, &run, number / 2, self.runs[0]);
             }
         }
         if has_failed && has_ended && self.hear_of_failures(number, &mut trial, &run, record, unmuted()) {
@@ -258,23 +257,31 @@ impl Retry {
 
     /// Only the failure in question counts in such a run.
     fn hear_of_shift(&mut self, number: u32, mut trial: Trial, run: Run, record: &Record) {
-        let Some(Shift { plan, follow, failed }) = trial.shifts.pop() else { return };
+        let Some(mut shift) = trial.shifts.pop() else { return };
         let (new, all) = (&mut self.sides[1], failure::all(record));
         let wanted = || self.also.iter().chain([&self.failure]);
         let is_it = |own: &&FailureKind| {
             wanted().any(|it| failure::alike_in_any_build(&new.episode, own, it))
                 && !(has_subtest(own, &all) && has_subtest(own, wanted()))
         };
-        let is_allowed = |span: &Span| {
-            span.start.drawn
-                && self.allowed_ns.is_some_and(|(from_ns, to_ns)| from_ns <= span.start.at_ns && span.end_ns() <= to_ns)
-        };
-        let found = match (failed, all.iter().find(is_it).cloned()) {
-            (failed @ Some(_), of_old) => failed.filter(|_| of_old.is_none()),
-            (None, Some(own)) if plan.spans.iter().all(is_allowed) => Some((run, own)),
+        let found = match (shift.failed.take(), all.iter().find(is_it).cloned()) {
+            (failed @ Some(_), None) if shift.plan.spans.iter().map(|it| &it.start).all(met(&new.episode, record)) => {
+                failed
+            }
+            (Some(_), Some(_)) if shift.may_hit_setup => None,
+            (Some(_), _) => {
+                let times =
+                    Vec::from_iter(shift.plan.spans.iter().map(|span| format_duration(span.start.at_ns))).join(", ");
+                let advice = "if no fault may come then, raise `fork_at`, or give the checks the run's last quarter";
+                new.rate.no_verdict_reason = Some(format!(
+                    "they fail that way with the faults at {times}, which the old ones do not pass either; {advice}"
+                ));
+                return new.rate.no_verdict += 1;
+            }
+            (None, Some(own)) if shift.is_allowed => Some((run, own)),
             (None, own) => {
-                if own.is_some() || follow.is_some() && could_not_follow(record) {
-                    trial.shifts.push(Shift { plan, follow: None, failed: own.map(|own| (run, own)) });
+                if own.is_some() || shift.follow.is_some() && could_not_follow(record) {
+                    trial.shifts.push(Shift { follow: None, failed: own.map(|own| (run, own)), ..shift });
                 }
                 None
             }

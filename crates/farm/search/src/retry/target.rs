@@ -239,10 +239,6 @@ impl Target {
         (aimed.spans.len(), Way::all().into_iter().map(|way| self.place(&mut aimed.clone(), way, record).1).collect())
     }
 
-    pub fn window_ns(&self) -> [u64; 2] {
-        self.window_ns
-    }
-
     pub fn is_whole(&self, aimed: &Aimed) -> bool {
         aimed.spans.len() == self.steps.len()
     }

@@ -75,3 +75,17 @@ fn a_known_failure_in_the_bugs_place_is_no_fix_but_one_beside_it_hides_none() {
         assert!(fixed[0] <= 2 && fixed[1] >= 17, "{bug} {flaky}: {fixed:?}");
     }
 }
+
+#[test]
+fn half_a_fix_is_none() {
+    let fails =
+        |is_new, _, seconds: &[u64]| (if is_new { 90 } else { 60 }..120).contains(&seconds[0]).then_some("lost");
+    assert_eq!(retry(0, &[62], fails).conclusion, Conclusion::NoVerdict);
+}
+
+#[test]
+fn a_last_check_at_another_time_spoils_no_fix() {
+    let fails =
+        |is_new, _, seconds: &[u64]| if is_new { 180..200 } else { 60..65 }.contains(&seconds[0]).then_some("lost");
+    assert_eq!(retry(0, &[62], fails).conclusion, Conclusion::Fixed);
+}
