@@ -6,6 +6,6 @@
 - **Fix:** The mark is on the file, in `vfs/sdk_files.rs`. It is set when one of the names leads there: at an opening, a link or a rename. The last 64 symbolic links with such a name are followed again at each of those, since a logger writes `today.log` by that name.
   A mapping that can be stored to is a debt. When it ends, the lines that changed are read and the debt is met.
 - **Rejected, by argument:** To refuse the mapping would break sound programs. To compare the file at each call costs its size each time.
-- **Cost:** With such links, each opening for writing resolves them. Not measured. A write now looks at a flag, where it compared two names.
+- **Cost:** With such links, each opening for writing resolves them. Not measured.
 - **Not covered:** A link in an image that no program ever follows, a link to a pipe or a terminal, and a mapping made before the file got the name.
 - **Test:** `a_false_assertion_counts_by_any_name_of_its_file_and_through_a_mapping`.

@@ -6,7 +6,7 @@
 
 **Fix.** Such a fault has a second need, `Up`. It is collected before each change of a life and at the fault's end, so a kill or a boot at the very same time meets nothing. A member on every side of a partition does not count.
 A throttle also needs its member not to be frozen or crashed. A link or a throttle of a whole table or zone is met by any of its siblings. What a guest or a caller asked for, the fault or the stop, is waived as for a `freeze`.
-A file whose `STOP` is ended at once is refused, as for a `freeze`.
+A file whose `STOP` is undone at once by a `CONT` is refused, as for a `freeze`.
 
 **Test.** `ledger::a_condition_is_owed_unless_its_members_are_up_while_it_lasts`.
 

@@ -207,3 +207,17 @@ fn a_drawn_fault_of_format_3_owes_only_what_it_did() {
         assert_eq!(scratch.report("episode")["outcome"], outcome);
     }
 }
+
+#[test]
+fn a_ring_of_three_cuts_nothing() {
+    let ring = faults(&[(1, "partition = [['a0', 'a1'], ['a1', 'a2'], ['a2', 'a0']]")]);
+    check_owes(&(judge(9) + &shell("a", "sleep 1d") + "count = 3\n" + &ring), "share a side");
+}
+
+#[test]
+fn a_stop_may_come_with_a_kill_and_a_whole_line_after_a_failed_probe() {
+    let script = "(printf 000; exit 7) | (read -r code || printf \"kill = 'b'\" > /run/lockstep/fault); sleep 9";
+    let planned = faults(&[(5, "signal = { member = 'a', process = 'sleep', signal = 'STOP' }"), (5, "kill = 'a'")]);
+    let members = driven("", &format!("sleep 1; {script}")) + &shell("a", "sleep 1d") + &shell("b", "sleep 1d");
+    Scratch::new().run(&(members + &planned), &[]).exits(0);
+}

@@ -173,3 +173,12 @@ fn a_second_hang_up_leaves_a_shutdown_shown() {
     let hit = signal("m", "sh", "HUP");
     Scratch::new().run(&(judge(60) + &server + &faults(&[(2, &hit), (6, &hit)])), &["--computing", "free"]).exits(0);
 }
+
+#[test]
+fn a_script_may_leave_its_loop_for_a_hang_up_and_then_drain() {
+    let script = "import signal, time; stop = []; signal.signal(1, lambda *_: stop.append(1))\n\
+        while not stop: time.sleep(0.7)\ntime.sleep(9); exit(129)";
+    let episode =
+        judge(60) + &member("m", &["python3", "-c", script]) + &faults(&[(3, &signal("m", "python3", "HUP"))]);
+    Scratch::new().run(&episode, &["--computing", "free"]).exits(0);
+}

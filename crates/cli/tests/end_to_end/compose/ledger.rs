@@ -301,3 +301,28 @@ fn a_truncation_is_unflushed_too_and_nothing_ages_in_a_freeze() {
         scratch.ends(&format!("duration = '99s'\nfault = [{faults}]"), "incomplete", "not flushed to a shared volume");
     }
 }
+
+#[test]
+fn linked_commands_helpers_and_notes_are_not_misplaced() {
+    let services =
+        json!({"w": setting_up("sleep 1d", with_tests("t", json!({}))), "db": service("sleep 1d", json!({}))});
+    let scripts = ["t/parallel_driver_x", "t/common/bin/parallel_driver_y", "t/helper_lib/sh/first_row"];
+    let scratch = project(services, &scripts.map(|name| (name, "sleep 3")));
+    scratch.shell("mkdir t/main; cd t/main; ln -s ../parallel_driver_x ../common/bin/* .; echo > ../first_steps.md");
+    scratch.ends("duration = '9s'", "pass", "");
+}
+
+#[test]
+fn a_file_is_heard_that_another_service_has_renamed() {
+    let line = r#"{"antithesis_assert": {"assert_type": "always", "message": "m", "hit": true, "must_hit": true, "condition": false}}"#;
+    let [a, b] = [&format!("exec 3> /v/new; sleep 5; echo '{line}' >&3"), "sleep 2; mv /v/new /v/sdk.jsonl"]
+        .map(|script| service(script, json!({"volumes": ["v:/v"]})));
+    project(json!({"a": a, "b": b}), &[]).ends("", "fail", "broke the assertion");
+}
+
+#[test]
+fn a_server_that_its_health_check_ends_is_no_job() {
+    let check = json!({"healthcheck": {"test": "test -e /ok || kill 1", "interval": "2s"}});
+    let db = service("trap 'exit 0' TERM; touch /ok; sleep 3; rm /ok; while :; do sleep 5; done", check);
+    project(json!({"db": db, "job": service("true", json!({}))}), &[]).ends("", "incomplete", "db was no job");
+}

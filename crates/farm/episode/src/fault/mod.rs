@@ -378,9 +378,10 @@ impl Action {
         }
     }
 
-    /// Whether it would have done nothing at all, if it were ended at once.
-    pub fn needs_time(&self, latency_ns: u64) -> bool {
-        let is_state = matches!(self, Self::Freeze { .. } | Self::Signal(_) | Self::Clock(_))
+    /// Whether it would have done nothing at all, if this ended it at once.
+    pub fn needs_time(&self, end: &Self, latency_ns: u64) -> bool {
+        let is_state = matches!(self, Self::Freeze { .. } | Self::Clock(_))
+            || matches!(self, Self::Signal(_)) && end.undoes(self, latency_ns)
             || self.plain().condition().is_some();
         is_state && self.undoing(latency_ns).is_some()
     }

@@ -192,7 +192,8 @@ fn first_void(faults: &[(Fault, usize)], latency_ns: u64) -> Option<usize> {
     for (nth, (fault, _)) in faults.iter().enumerate() {
         for (action, ended) in in_force.apply(&fault.action, nth) {
             let (earlier, _) = &faults[ended];
-            is_void[ended] = earlier.at_ns == fault.at_ns && earlier.is_awaited() && action.needs_time(latency_ns);
+            is_void[ended] =
+                earlier.at_ns == fault.at_ns && earlier.is_awaited() && action.needs_time(&fault.action, latency_ns);
         }
     }
     let judged = Vec::from_iter(faults.iter().map(|(_, table)| *table).zip(is_void));

@@ -24,9 +24,9 @@ impl Cuts {
         self.has_failed.set(true);
     }
 
-    /// Whether there may have been more to what it last wrote.
-    pub fn is_cut_short(&self) -> bool {
-        self.has_failed.get() || !self.input.borrow().is_empty()
+    /// Whether there may have been more to this text, which it last wrote. What stops elsewhere than its cut input did is its own.
+    pub fn is_cut_short(&self, text: &[u8]) -> bool {
+        self.has_failed.get() || self.input.borrow().last().is_some_and(|last| text.last() == Some(last))
     }
 
     /// Whether some text is its cut input with a newline put after that, as `grep` would.
@@ -55,7 +55,7 @@ impl LastWrite {
     pub fn note_read(&self, is_at_end: bool) {
         let Some(reader) = process::try_current().filter(|it| it.process.pid != self.maker.get()) else { return };
         let writer = self.writer.borrow();
-        let cut = writer.as_ref().filter(|(writer, _)| is_at_end && writer.is_cut_short());
+        let cut = writer.as_ref().filter(|(writer, tail)| is_at_end && writer.is_cut_short(tail));
         reader.process.cuts.input.replace(cut.map(|(_, tail)| tail.clone()).unwrap_or_default());
     }
 }

@@ -46,7 +46,7 @@ impl FaultLines {
     /// Asks for the last line as it stands. If that is refused, and its writer is not told, it is missed.
     pub fn close(&self, is_told: bool) -> Result<()> {
         // A shell closes the file for its command, however that ended.
-        if self.last_writer.take().is_some_and(|writer| writer.is_cut_short()) {
+        if self.last_writer.take().is_some_and(|writer| writer.is_cut_short(&self.start.borrow())) {
             return Ok(());
         }
         let start = self.take_start();

@@ -35,5 +35,5 @@ pub use requests::{
 };
 pub use service::{set_sysctls, tell};
 pub use shutdown::{CALLS, fence, sysrq_trigger};
-pub use signal_faults::{Sender, note_end, note_going_on, note_thread_end, note_wait};
+pub use signal_faults::{Sender, note_end, note_going_on, note_passed_on, note_thread_end, note_wait};
 pub use turn::run;

@@ -15,6 +15,7 @@ pub(super) struct Reaction {
     before: BTreeMap<u32, Option<Wait>>,
     /// Those that then began, or began to wait elsewhere, and have neither come back nor ended.
     away: BTreeSet<u32>,
+    has_come_back: bool,
 }
 
 fn wait_of(thread: &Thread) -> Option<Wait> {
@@ -26,14 +27,20 @@ fn wait_of(thread: &Thread) -> Option<Wait> {
 impl Reaction {
     pub fn new(process: &Process) -> Self {
         let place = |thread: &Rc<Thread>| (thread.tid(), wait_of(thread).filter(|_| thread.task.is_blocked()));
-        Self { before: process.threads.borrow().iter().map(place).collect(), away: BTreeSet::new() }
+        Self {
+            before: process.threads.borrow().iter().map(place).collect(),
+            away: BTreeSet::new(),
+            has_come_back: false,
+        }
     }
 
     pub fn note_wait(&mut self, thread: &Thread, is_prompt: bool) {
         match self.before.get_mut(&thread.tid()) {
-            Some(None) => {}
+            // An interpreter's sleeps are all in one place. One that is the last, and begins as soon as the old one is over, is a drain.
+            Some(None) if self.has_come_back && is_prompt && thread.is_last() => _ = self.away.insert(thread.tid()),
+            Some(None) => _ = self.away.remove(&thread.tid()),
             Some(before) if *before == wait_of(thread) => {
-                *before = None;
+                (*before, self.has_come_back) = (None, true);
                 self.away.remove(&thread.tid());
             }
             _ => self.away.extend(is_prompt.then(|| thread.tid())),

@@ -183,12 +183,12 @@ fn is_set_aside(name: &str) -> bool {
     name.contains("/helper_") || name.split('/').any(|part| part.starts_with('.'))
 }
 
-/// The files of the templates, and deeper programs that are named as test commands. With none of those, any one deeper file
+/// The files of the templates, and programs elsewhere that are named as test commands. With none of those, any one other file
 /// shows that there were meant to be tests.
 fn find_tests() -> Vec<String> {
     let find = |below: &str| vfs::find_as_kernel(format!("{TEMPLATES}/{below}").as_bytes());
     let (mut folders, mut seen) = (VecDeque::from([(String::new(), 0)]), Vec::new());
-    let (mut names, mut deeper_file, mut deeper_folders) = (Vec::new(), None, 0);
+    let (mut names, mut misplaced, mut deeper_file, mut deeper_folders) = (Vec::new(), Vec::new(), None, 0);
     while let Some((below, depth)) = folders.pop_front().filter(|_| deeper_folders < MOST_DEEPER_FOLDERS) {
         let is_deeper = depth > 1;
         // Links may lead in circles.
@@ -202,8 +202,10 @@ fn find_tests() -> Vec<String> {
                 continue;
             } else if entry.kind != S_IFREG && find(&name).is_ok_and(|found| found.inode().is_directory()) {
                 folders.push_back((name + "/", depth + 1));
-            } else if !is_deeper || TestKind::of(file).is_some() && is_program() {
+            } else if depth == 1 {
                 names.push(name);
+            } else if TestKind::of(file).is_some() && !name.starts_with("helper_") && is_program() {
+                misplaced.push(name);
             } else {
                 deeper_file = Some(name);
             }
@@ -211,6 +213,10 @@ fn find_tests() -> Vec<String> {
         deeper_folders += usize::from(is_deeper);
         seen.push(folder);
     }
+    // One that a template links to does run.
+    let used = Vec::from_iter(names.iter().filter(|_| !misplaced.is_empty()).flat_map(|name| find(name)));
+    misplaced.retain(|name| find(name).is_ok_and(|found| !used.iter().any(|it| it.inode().is(found.inode()))));
+    names.extend(misplaced);
     if names.is_empty() { Vec::from_iter(deeper_file) } else { names }
 }
 

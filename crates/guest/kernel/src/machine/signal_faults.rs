@@ -141,6 +141,11 @@ pub(super) fn have_hit() -> bool {
     HAVE_HIT.get()
 }
 
+/// Process 1 gives the command a signal, as for a health check's `kill 1`.
+pub fn note_passed_on(signal: u32) {
+    HAVE_HIT.update(|before| before || signal != 0 && !only_pauses(signal));
+}
+
 fn only_pauses(signal: u32) -> bool {
     [SIGSTOP, SIGCONT].contains(&signal)
 }

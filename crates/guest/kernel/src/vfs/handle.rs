@@ -190,6 +190,7 @@ impl Handle {
         }
         note_modified(path);
         super::follow::note_written(self.inode(), start..start + written as u64);
+        super::sdk_files::note_name(path);
         super::sdk_files::note_written(self.inode(), start..start + written as u64)?;
         if open.has_flag(O_DSYNC) {
             let metadata = if open.has_flag(__O_SYNC) { Metadata::All } else { Metadata::Needed };

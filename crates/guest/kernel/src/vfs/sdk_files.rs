@@ -71,8 +71,15 @@ fn targets_of_links() -> impl Iterator<Item = Path> {
 
 /// Sees each file that is opened for writing, or has got a further name. What it holds is old.
 pub(super) fn note_used(file: &Path) {
-    let named = Some(file).filter(|file| has_sdks_name(file)).cloned();
-    named.into_iter().chain(targets_of_links()).for_each(|path| _ = begin_to_hear(path.inode()));
+    note_name(file);
+    targets_of_links().for_each(|path| _ = begin_to_hear(path.inode()));
+}
+
+/// Comes before each write too, since another member may have renamed the file on a shared volume.
+pub(super) fn note_name(file: &Path) {
+    if has_sdks_name(file) {
+        begin_to_hear(file.inode());
+    }
 }
 
 /// Sees each name that a link or a move has made. What it newly leads to counts whole.

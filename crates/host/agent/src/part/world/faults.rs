@@ -103,7 +103,7 @@ impl World {
         let (line, latency_ns) = (|action: &Action| action.to_line(&plan.names), plan.episode.latency_ns);
         for &(ref earlier, origin @ (since_ns, author)) in ended {
             let is_anothers = author.max(Author::File) != by.max(Author::File) && earlier.undoing(latency_ns).is_some();
-            if since_ns == at_ns && earlier.needs_time(latency_ns) {
+            if since_ns == at_ns && earlier.needs_time(action, latency_ns) {
                 self.note_undone_early(earlier, origin, &format!("`{}` ended it at once", line(action)));
             } else if is_anothers || action.overrides(earlier, latency_ns) {
                 let (later, earlier, since) = (line(action), line(earlier), format_duration(since_ns));
@@ -117,6 +117,9 @@ impl World {
     fn effect_of_condition(&self, action: &Action, by: Author) -> Effect {
         match action.plain() {
             _ if action.undoing(self.plan.episode.latency_ns).is_none() => Effect::Acted,
+            Action::Partition(_) if Self::is_void_by_itself(action) => {
+                Effect::Idle("any two of its members share a side")
+            }
             Action::Partition(Partition { port: Some(_), .. }) => Effect::Awaits(vec![Need::Packet]),
             Action::Disk(disk) => Effect::Awaits(Need::of_disk(&disk)),
             Action::Throttle(_) if self.plan.episode.computing == Computing::Free => Effect::Idle("computing is free"),

@@ -6,16 +6,20 @@ use super::{
 };
 use lockstep_device::NEVER;
 use lockstep_episode::{Action, Fault, Member};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// The time by which enough of an action's members have come: one on each of two sides, or else all.
+/// The time by which enough of an action's members have come: two that share no side, or else all.
 fn enough_ns(action: &Action, time_ns: impl Fn(u16) -> Option<u64>) -> Option<u64> {
     let time_ns = |member: &u16| time_ns(*member).unwrap_or(NEVER);
     let enough_ns = match action.plain() {
         Action::Partition(partition) => {
-            let is_cut_off = |member: &&u16| !partition.sides.iter().all(|side| side.contains(member));
-            let first_ns = |side: &Vec<u16>| side.iter().filter(is_cut_off).map(time_ns).min().unwrap_or(NEVER);
-            *Vec::from_iter(partition.sides.iter().map(first_ns)).select_nth_unstable(1).1
+            let mut sides = BTreeMap::<_, BTreeSet<_>>::new();
+            for (nth, side) in partition.sides.iter().enumerate() {
+                side.iter().for_each(|member| _ = sides.entry((time_ns(member), *member)).or_default().insert(nth));
+            }
+            let ((later_ns, _), _) =
+                sides.iter().find(|(later, own)| sides.range(..**later).any(|(_, other)| other.is_disjoint(own)))?;
+            *later_ns
         }
         other => other.members().iter().map(time_ns).max()?,
     };
@@ -35,6 +39,11 @@ impl Life {
 }
 
 impl World {
+    /// Whether it would do nothing even with all its members up.
+    pub(in super::super) fn is_void_by_itself(action: &Action) -> bool {
+        enough_ns(action, |_| Some(0)).is_none()
+    }
+
     /// When they had started.
     pub(in super::super) fn reach_ns(&self, action: &Action) -> Option<u64> {
         enough_ns(action, |member| match action {
