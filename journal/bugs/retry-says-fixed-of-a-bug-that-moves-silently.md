@@ -7,3 +7,4 @@
 - **Test:** `findings::a_bug_that_has_moved_in_silence_still_fails`, and two in the search's `evidence.rs`.
 - **Cost:** Two more runs of the new programs for each, or three with several faults, and at least 32 in all.
 - **What is left:** The times are a sample. With 30 runs a bug that is open for under a 32nd of the run can lie between them, and one that seldom shows gets few tries.
+  The run's last quarter [gets none](retry-fails-a-true-fix-that-takes-longer.md), as `reproducers/open/retry-says-fixed-of-a-bug-that-moves-silently.sh` shows.
