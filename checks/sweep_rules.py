@@ -44,11 +44,29 @@ def _effect(report: Json, index: int, deeds: Deeds) -> Effect:
         return _met(sends, [], at_ns, next((ns for ns, it in faults[index + 1 :] if "heal" in it), end_ns))
     if "throttle" in action and report["name"].startswith("free"):
         return "missed"
-    if member := _target(action):
-        # It surely finds a witness that has spoken since the last fault that may have ended it.
+    if member := action.get("throttle", {}).get("member"):
+        undone_ns = next(
+            (ns for ns, it in faults[index + 1 :] if it.get("throttle", {}).get("member") == member), end_ns
+        )
+        stops = [(ns, it) for ns, it in faults if _target(it) == member and ns <= undone_ns]
+        if stops and "kill" in stops[-1][1] and stops[-1][0] < at_ns:
+            return "either" if any(stops[-1][0] < ns < undone_ns for ns, _ in deeds[member]) else "missed"
+
+    def is_surely_up(member: str) -> bool:
+        """It has spoken since the last fault that may have ended it."""
         stopped_ns = max((ns for ns, it in faults[:index] if _target(it) == member), default=0)
-        return "acted" if any(stopped_ns + TRANSIT_NS < ns < at_ns for ns, _ in deeds[member]) else "either"
-    return "acted"
+        has_spoken = any(stopped_ns + TRANSIT_NS < ns < at_ns for ns, _ in deeds.get(member, []))
+        return has_spoken or not (stopped_ns or _target(action))
+
+    return "acted" if all(map(is_surely_up, _needed(action))) else "either"
+
+
+def _needed(action: Json) -> list[str]:
+    """The members without which it may do nothing."""
+    if link := action.get("link"):
+        return [link["from"], link["to"]]
+    member = _target(action) or action.get("throttle", {}).get("member")
+    return [member] if member else [member for side in action.get("partition", []) for member in side]
 
 
 def _target(action: Json) -> str | None:
