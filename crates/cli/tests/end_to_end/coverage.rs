@@ -18,7 +18,7 @@ fn search_gates(flags: &str) -> (Value, String) {
     let status = scratch.lockstep(&["collect", "b", "--out", "later", "--json"]).exits(1).stdout;
     let mut status: Value = status.parse().unwrap();
     // It takes about 900.
-    assert!(status["branches"].as_u64().unwrap() < 10_000, "{said}");
+    assert!(status["branches"].as_u64().unwrap() < 4_000, "{said}");
     scratch.lockstep(&["replay", "out/e.failure-1"]).exits(1);
     (status["edges_by_file"].take(), said)
 }

@@ -22,16 +22,20 @@ fn work_ratios(scratch: &Scratch, kinds: &[&str]) -> Vec<f64> {
 }
 
 /// A crowded host only ever adds to CPU time, on Linux too, and now and then triples it. So no try may be much quicker than
-/// undisturbed work, and the quickest not much slower than Linux's quickest. Sharing a CPU would give four times or more.
+/// undisturbed work, and the quickest and the slowest are compared with Linux's. Sharing a CPU would give four times or
+/// more, and one stop by the host three.
 #[track_caller]
 fn check_work(scratch: &Scratch) {
     let linux = scratch.shell(&format!("./program undisturbed {}", PLAIN_WORK.repeat(TRIES).join(" ")));
-    let guest = scratch.stdout("episode", "guest");
-    let least =
-        |output: &str, kind, column: usize| rows(output, kind).iter().map(|row| row[column]).min().unwrap() as f64;
+    let (guest, undisturbed) = (scratch.stdout("episode", "guest"), rows(&linux, "undisturbed")[0][0] as f64);
     for kind in PLAIN_WORK {
-        let bounds = 0.8 * least(&linux, "undisturbed", 0)..1.7 * least(&linux, kind, 1);
-        assert!(bounds.contains(&least(&guest, kind, 0)), "{kind} is not in {bounds:?}:\n{guest}\nOn Linux:\n{linux}");
+        let [[least, most], [linuxs_least, linuxs_most]] = [(&guest, 0), (&linux, 1)].map(|(output, column)| {
+            let times = rows(output, kind).into_iter().map(|row| row[column]);
+            [times.clone().min(), times.max()].map(|ns| ns.unwrap() as f64)
+        });
+        let fits = (0.8 * undisturbed..1.7 * linuxs_least).contains(&least)
+            && most < f64::max(1.7 * linuxs_most, 2.5 * undisturbed);
+        assert!(fits, "{kind} differs:\n{guest}\nOn Linux:\n{linux}");
     }
 }
 
