@@ -4,4 +4,4 @@
 - **How it showed:** Any two of its members shared a side.
 - **Cause:** The ledger asked only for a member on each of two sides.
 - **Fix:** It asks for two that share none.
-- **Test:** `a_ring_of_three_cuts_nothing`. It was not run without the fix, where the finder's script failed.
+- **Test:** `a_ring_of_three_cuts_nothing`.

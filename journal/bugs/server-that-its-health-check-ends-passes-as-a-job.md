@@ -4,4 +4,4 @@
 - **How it showed:** `CHECK || kill 1` made it exit with 0.
 - **Cause:** Only a fault's signal kept a command from being [a job](server-that-exits-at-once-passes.md).
 - **Fix:** So does one that process 1 passes on.
-- **Test:** `a_server_that_its_health_check_ends_is_no_job`. It was not run without the fix, where the finder's script failed.
+- **Test:** `a_server_that_its_health_check_ends_is_no_job`.
