@@ -22,6 +22,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Saying what slack would gain](slack-estimate.md)
 - [Splitting short bursts, and ending spins at their stores](splits-and-spins.md)
 - [One model for windows and the protocol](one-model.md)
+- [Lanes only for free computing](lanes-for-free-computing.md)
 
 ## Speed on one host
 
@@ -113,6 +114,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [A run has a set of failures](sets-of-failures.md)
 - [Time from set-up](time-from-set-up.md)
 - [What the ledger and the guards cost](cost-of-the-ledger-and-the-guards.md)
+- [Do sound systems still pass under the ledger?](sound-systems-under-the-ledger.md)
 
 ## The farm
 
@@ -149,6 +151,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Moves that keep their cluster](moves-that-keep-their-cluster.md)
 - [One reader for every archive](one-archive-reader.md)
 - [What one caller may hold](one-caller-against-all.md)
+- [Leads about the store that were run, or left](leads-of-the-store.md)
 
 ## Interfaces
 

@@ -24,16 +24,19 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [api-counts-untried-branches-as-passed](api-counts-untried-branches-as-passed.md) | The API counted untried branches as passed | mended |
 | [api-ignores-unknown-query-and-body](api-ignores-unknown-query-and-body.md) | The API ignored queries and bodies where it took none | mended |
 | [arranged-hosts-retry-the-same-cut-pair](arranged-hosts-retry-the-same-cut-pair.md) | An episode that only one host could lead retried the same cut pair for ever | mended |
+| [assertion-in-a-file-that-another-service-renamed-passes](assertion-in-a-file-that-another-service-renamed-passes.md) | A false assertion passed in a file that another service had renamed | mended |
 | [assertions-are-lost-where-run-is-hidden](assertions-are-lost-where-run-is-hidden.md) | Assertions were lost in another root, or under a mount over `/run` | mended |
 | [assertions-are-lost-where-run-is-read-only](assertions-are-lost-where-run-is-read-only.md) | Assertions were lost where `/run` was read-only or closed | mended |
 | [backslash-in-a-command-is-misread](backslash-in-a-command-is-misread.md) | A backslash in a command was misread | mended |
 | [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | mended |
 | [backup-exits-0-without-an-ended-searchs-findings](backup-exits-0-without-an-ended-searchs-findings.md) | A backup exited with 0 without an ended search's findings | mended |
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
+| [backup-of-a-busy-farm-from-afar-never-begins](backup-of-a-busy-farm-from-afar-never-begins.md) | A backup of a busy farm from afar never began | mended |
 | [backup-of-a-store-that-went-back-exits-0](backup-of-a-store-that-went-back-exits-0.md) | A backup of a store that had gone back exited with 0 | mended |
 | [backup-says-nothing-of-damaged-output](backup-says-nothing-of-damaged-output.md) | A backup said nothing of damaged output | mended |
 | [backup-says-nothing-of-missing-results](backup-says-nothing-of-missing-results.md) | A backup says nothing of missing results | mended |
 | [backup-takes-another-url-for-a-local-folder](backup-takes-another-url-for-a-local-folder.md) | A backup took another URL for a local folder | mended |
+| [backup-that-is-run-again-hides-a-missing-result](backup-that-is-run-again-hides-a-missing-result.md) | A backup that was run again hid a missing result | mended |
 | [backup-under-a-late-mount-takes-results](backup-under-a-late-mount-takes-results.md) | A backup beneath a late mount took results | mended |
 | [backup-under-a-replaced-whole-disk-takes-results](backup-under-a-replaced-whole-disk-takes-results.md) | A backup beneath a replaced whole disk took results | mended |
 | [bare-mount-point-with-the-home-on-it-is-a-new-farm](bare-mount-point-with-the-home-on-it-is-a-new-farm.md) | A bare mount point was a new farm if the home was on it, or by another name | mended |
@@ -57,6 +60,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [branch-with-many-faults-cannot-be-replayed](branch-with-many-faults-cannot-be-replayed.md) | A branch with many faults could not be replayed | mended |
 | [branches-draw-the-same-ports](branches-draw-the-same-ports.md) | Every branch drew the same ports | mended |
 | [branches-escape-memory-cap](branches-escape-memory-cap.md) | Forked branches passed over their memory cap | mended |
+| [bridge-mode-joins-the-projects-network](bridge-mode-joins-the-projects-network.md) | `network_mode: bridge` put a service on the project's network | mended |
 | [brief-collect-deletes-a-whole-copy-of-the-same-run](brief-collect-deletes-a-whole-copy-of-the-same-run.md) | `collect --brief` deleted a whole copy of the same run | mended |
 | [brief-cut-between-agents-loses-episodes](brief-cut-between-agents-loses-episodes.md) | A cut of 3 s between agents failed the whole queue of spread episodes | mended |
 | [briefly-held-lock-looks-always-held](briefly-held-lock-looks-always-held.md) | A lock that was held briefly looked always held (narrowed) | open |
@@ -69,6 +73,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [busy-connection-jumps-to-stale-address-holder](busy-connection-jumps-to-stale-address-holder.md) | A healthy connection jumped to an address's old holder | mended |
 | [busy-farm-adopts-a-stand-in-for-its-moved-folder](busy-farm-adopts-a-stand-in-for-its-moved-folder.md) | A busy farm adopted a stand-in for its moved folder | mended |
 | [callers-fault-just-after-the-last-exit-spoils-the-pass](callers-fault-just-after-the-last-exit-spoils-the-pass.md) | A caller's fault just after the last exit spoiled the pass | mended |
+| [callers-spread-cluster-stops-every-batch](callers-spread-cluster-stops-every-batch.md) | One spread cluster from `start` kept every batch waiting | mended |
 | [cancel-before-late-mount-loses-verdicts](cancel-before-late-mount-loses-verdicts.md) | A cancel before a late mount lost every confirmed verdict of the batch | mended |
 | [cancelled-episode-on-a-lost-host-has-no-verdict](cancelled-episode-on-a-lost-host-has-no-verdict.md) | A cancelled episode whose host was lost got no verdict | mended |
 | [cancelled-thread-skips-destructors](cancelled-thread-skips-destructors.md) | A cancelled thread skipped its destructors | mended |
@@ -92,6 +97,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [clock-step-makes-two-runs-fail-each-other](clock-step-makes-two-runs-fail-each-other.md) | After a step of the clock, two commands fail each other's clusters | mended |
 | [clone-child-enlarges-its-parents-stack](clone-child-enlarges-its-parents-stack.md) | A `CLONE_VM` child's raised stack limit counted for its parent | mended |
 | [closed-connection-blocks-a-paused-clusters-move](closed-connection-blocks-a-paused-clusters-move.md) | A closed connection blocked the move of a paused cluster | mended |
+| [closed-connection-holds-for-ever](closed-connection-holds-for-ever.md) | A connection that its client has closed holds until its server closes too | open |
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | mended |
 | [closed-terminal-kills-leaders-children](closed-terminal-kills-leaders-children.md) | Closing a terminal killed a living leader's children | mended |
 | [closing-connections-stalls-a-cluster-with-many-folders](closing-connections-stalls-a-cluster-with-many-folders.md) | Closing forwarded connections stalls a cluster with many folders | mended |
@@ -128,6 +134,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [corrupt-makes-a-cached-read-wait](corrupt-makes-a-cached-read-wait.md) | After a `corrupt`, a cached read waited for a stalled disk | mended |
 | [corrupt-misses-the-volume-of-a-service-that-is-off](corrupt-misses-the-volume-of-a-service-that-is-off.md) | `corrupt` missed the volume of a service that was off | mended |
 | [corrupt-of-a-hidden-file-passes](corrupt-of-a-hidden-file-passes.md) | A `corrupt` passed that hit a file beneath a mount | mended |
+| [corrupt-pattern-spares-a-shared-volume-and-passes](corrupt-pattern-spares-a-shared-volume-and-passes.md) | A `corrupt` of own and shared files passes, though it spares the shared | open |
 | [cp-and-core-panic-on-a-name-that-is-not-utf-8](cp-and-core-panic-on-a-name-that-is-not-utf-8.md) | `cp` and `core` panicked on a name that is not UTF-8 | mended |
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
 | [cp-of-a-shared-volume-gives-the-images-old-files](cp-of-a-shared-volume-gives-the-images-old-files.md) | `cp` and `results` of a shared volume gave the image's old files | mended |
@@ -186,6 +193,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drivers-exec-cuts-output-and-exits-with-0](drivers-exec-cuts-output-and-exits-with-0.md) | A driver's `exec` cut its output and exited with 0 | mended |
 | [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
 | [duration-flag-times-out-where-the-key-passes](duration-flag-times-out-where-the-key-passes.md) | `--duration` timed out where the key passed | mended |
+| [each-munmap-adds-up-all-mappings](each-munmap-adds-up-all-mappings.md) | Each `munmap` added up all of a process's mappings | mended |
 | [earlier-backup-changes-the-status-of-a-batchs-cluster](earlier-backup-changes-the-status-of-a-batchs-cluster.md) | An earlier backup changed the status of a batch's cluster | mended |
 | [earlier-backup-turns-a-pass-into-cluster-failed](earlier-backup-turns-a-pass-into-cluster-failed.md) | An earlier backup turned a pass into `cluster-failed` | mended |
 | [earlier-batches-come-from-no-boots](earlier-batches-come-from-no-boots.md) | An earlier release's batches came from 0 boots | mended |
@@ -226,11 +234,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [exec-loses-a-setsid-childs-output-when-the-members-command-ends](exec-loses-a-setsid-childs-output-when-the-members-command-ends.md) | `exec` lost the output of a child in another session when the member's command ended | mended |
 | [exec-loses-its-childrens-output-when-the-members-command-ends](exec-loses-its-childrens-output-when-the-members-command-ends.md) | `exec` lost its children's output when the member's command ended | mended |
 | [exec-loses-its-exit-code-while-it-waits-for-children](exec-loses-its-exit-code-while-it-waits-for-children.md) | `exec` lost its exit code while it waited for children | mended |
+| [exec-of-a-udp-server-now-fails](exec-of-a-udp-server-now-fails.md) | `exec` failed for a server of datagrams, or a loop with a log | mended |
 | [exec-panics-when-controller-restarts-during-input](exec-panics-when-controller-restarts-during-input.md) | `exec` panicked if its controller died during its input | mended |
 | [exec-passes-on-a-cleaned-member-of-another-host](exec-passes-on-a-cleaned-member-of-another-host.md) | `exec` passed on the answer of a cleaned member of another host | mended |
 | [exec-refused-with-503-has-run](exec-refused-with-503-has-run.md) | An `exec` that was answered with 503 had run | mended |
 | [exec-streams-refuse-some-pipe-calls](exec-streams-refuse-some-pipe-calls.md) | The streams of `exec` refused some calls that pipes take | mended |
 | [exec-tears-small-writes](exec-tears-small-writes.md) | `exec` tore writes of less than `PIPE_BUF` | mended |
+| [exec-under-su-drops-output](exec-under-su-drops-output.md) | `exec` drops output behind a filter that a daemon shares | open |
 | [explain-ranks-a-sleeper-first](explain-ranks-a-sleeper-first.md) | `explain` ranked a sleeping member above the one that cost most | mended |
 | [failed-catch-up-empties-etcd](failed-catch-up-empties-etcd.md) | A catch-up from a damaged log emptied etcd | mended |
 | [failed-cluster-clock-goes-back](failed-cluster-clock-goes-back.md) | A cluster that was paused at 500 s was later reported failed at 10 s | mended |
@@ -242,6 +252,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-read-opens-a-prot-none-mapping](failed-read-opens-a-prot-none-mapping.md) | A failed read opened a `PROT_NONE` mapping | mended |
 | [failed-restore-says-untruly-that-it-changed-nothing](failed-restore-says-untruly-that-it-changed-nothing.md) | A restore that failed on a damaged log said untruly that it had changed nothing | mended |
 | [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | mended |
+| [failing-reads-spare-a-shared-volume-and-pass](failing-reads-spare-a-shared-volume-and-pass.md) | Failing reads spare a shared volume, and the run passes | open |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failed check or a panic passed if it came during a shutdown | mended |
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
@@ -252,6 +263,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
 | [fault-at-set-up-is-undone-at-once-and-passes](fault-at-set-up-is-undone-at-once-and-passes.md) | A fault at set-up was undone at once, and passed | mended |
+| [fault-during-a-hook-fails-the-episode](fault-during-a-hook-fails-the-episode.md) | A fault that ended a `post_start` hook failed the episode | mended |
 | [fault-line-cut-after-a-value-is-another-fault](fault-line-cut-after-a-value-is-another-fault.md) | A fault line that stdio cuts after a value was obeyed as another fault | mended |
 | [fault-line-cut-by-stdio-is-refused](fault-line-cut-by-stdio-is-refused.md) | A fault line that stdio cut in two was refused | mended |
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | mended |
@@ -268,6 +280,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fixtures-report-excuses-its-test](fixtures-report-excuses-its-test.md) | A report that a pytest fixture got excused the test's broken assertion | mended |
 | [flood-stalls-member-long-after-it-ends](flood-stalls-member-long-after-it-ends.md) | A flood stalled a member's programs long after it had ended | mended |
 | [flood-to-frozen-member-spoils-replay](flood-to-frozen-member-spoils-replay.md) | A flood to a frozen member spoiled replays | mended |
+| [flushed-mapping-counts-as-unflushed](flushed-mapping-counts-as-unflushed.md) | A flushed mapping of a shared file counted as unflushed | mended |
 | [folded-mappings-spoil-replay](folded-mappings-spoil-replay.md) | A loop among folded mappings did not replay | mended |
 | [folder-has-two-identities-after-undone-rename](folder-has-two-identities-after-undone-rename.md) | A folder had two identities after a power loss undid its rename | mended |
 | [folder-of-a-batchs-name-hides-its-failures](folder-of-a-batchs-name-hides-its-failures.md) | A folder of a batch's name hid the batch's failures | mended |
@@ -295,7 +308,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forward-resets-a-reply-that-was-whole](forward-resets-a-reply-that-was-whole.md) | `forward` reset a reply that was whole | mended |
 | [forward-turns-reset-into-clean-end](forward-turns-reset-into-clean-end.md) | `forward` turned a reset into a clean end | mended |
 | [forwarded-reply-test-fails-by-chance](forwarded-reply-test-fails-by-chance.md) | The test of a forwarded reply failed once | mended |
+| [forwarder-is-slow-to-serve-again](forwarder-is-slow-to-serve-again.md) | A forwarder that had run out of descriptors was slow to serve again | mended |
 | [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file are in no figure | open |
+| [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
 | [free-kubeadm-boots-differ](free-kubeadm-boots-differ.md) | With free computing, one seed gave each kubeadm boot another digest | mended |
 | [free-wait-that-counts-its-rounds-differs](free-wait-that-counts-its-rounds-differs.md) | With free computing, a wait that counts its rounds gives another digest each time | open |
 | [freeze-makes-a-signals-death-a-failure](freeze-makes-a-signals-death-a-failure.md) | Other faults used up a wrapper's time to pass a signal's code on | mended |
@@ -320,6 +335,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [go-program-under-su-loses-its-assertions](go-program-under-su-loses-its-assertions.md) | A static Go program lost its assertions in a clean environment | mended |
 | [go-sdk-without-cgo-fails-at-boot](go-sdk-without-cgo-fails-at-boot.md) | The Go SDK without cgo failed every episode at its boot | mended |
 | [go-tests-log-line-is-a-failure-that-spoils-retry](go-tests-log-line-is-a-failure-that-spoils-retry.md) | A Go test's log line made `retry` say `still_fails` of a true fix | mended |
+| [go-tests-log-line-is-listed-as-a-failure](go-tests-log-line-is-listed-as-a-failure.md) | A Go test's log line is listed as a failure | open |
 | [go-tests-of-one-name-in-two-packages-are-merged](go-tests-of-one-name-in-two-packages-are-merged.md) | Go tests of one name in two packages were one failure | mended |
 | [group-of-tickers-takes-its-siblings-share](group-of-tickers-takes-its-siblings-share.md) | A group of many tickers took its sibling's share | mended |
 | [group-on-another-cpu-cancels-weights](group-on-another-cpu-cancels-weights.md) | A group on another CPU cancelled the weights of the rest | mended |
@@ -347,6 +363,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hold-of-a-running-cluster-ends-well-on-a-cleaned-member](hold-of-a-running-cluster-ends-well-on-a-cleaned-member.md) | A hold of a running cluster ended well on a cleaned member | mended |
 | [hold-replies-give-stale-clock](hold-replies-give-stale-clock.md) | A spread cluster's hold replies were seconds behind its clock | mended |
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (narrowed) | open |
+| [host-that-drops-a-quiet-link-is-fenced-early](host-that-drops-a-quiet-link-is-fenced-early.md) | A host that left a quiet link was fenced early | mended |
 | [host-that-is-short-of-disk-cannot-be-drained](host-that-is-short-of-disk-cannot-be-drained.md) | A host that was short of disk could not be drained | mended |
 | [host-with-a-stranded-cluster-looks-empty](host-with-a-stranded-cluster-looks-empty.md) | `hosts` left out a cluster whose episode could not be read | mended |
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
@@ -362,6 +379,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [image-volume-is-read-only-or-hidden](image-volume-is-read-only-or-hidden.md) | An image's `VOLUME` was read-only or hidden | mended |
 | [image-workdir-with-slash-fails](image-workdir-with-slash-fails.md) | An image's `WorkingDir` of `/app/` was `cluster-failed` | mended |
 | [image-zstd-layer-with-leading-frame-refused](image-zstd-layer-with-leading-frame-refused.md) | A zstd layer that starts with a skippable frame was refused | mended |
+| [images-empty-entrypoint-is-refused](images-empty-entrypoint-is-refused.md) | An image with `ENTRYPOINT [""]` was refused | mended |
 | [images-variable-silently-drops-every-assertion](images-variable-silently-drops-every-assertion.md) | An image's variable dropped every assertion of its member | mended |
 | [included-file-loses-its-own-env](included-file-loses-its-own-env.md) | An included file lost its own `.env` | mended |
 | [inheriting-mutex-is-not-handed-over](inheriting-mutex-is-not-handed-over.md) | A priority-inheriting mutex was not handed over | mended |
@@ -384,6 +402,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [kept-trunk-misses-stores-through-a-mapping](kept-trunk-misses-stores-through-a-mapping.md) | A kept trunk outlived a store through a mapping to a host's file | mended |
 | [kept-trunk-on-a-cleaned-root-folder-passes](kept-trunk-on-a-cleaned-root-folder-passes.md) | A kept trunk on a cleaned root folder goes on serving | mended |
 | [kept-trunks-use-up-an-agents-descriptors](kept-trunks-use-up-an-agents-descriptors.md) | Kept trunks used up an agent's descriptors | mended |
+| [kept-trunks-use-up-an-agents-processes](kept-trunks-use-up-an-agents-processes.md) | Kept trunks could use up an agent's processes | mended |
 | [kernel-tables-escape-memory-cap](kernel-tables-escape-memory-cap.md) | A program that grew its kernel's tables failed the cluster | mended |
 | [kill-before-start-panics-kernel](kill-before-start-panics-kernel.md) | Killing a member before its `start` panicked its kernel at the end | mended |
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
@@ -418,6 +437,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-mount-goes-unseen-if-a-controller-exports-the-folder](late-mount-goes-unseen-if-a-controller-exports-the-folder.md) | A late mount went unseen if one controller had the objects on its own disk | mended |
 | [late-mount-of-the-data-folder-loses-batches](late-mount-of-the-data-folder-loses-batches.md) | A late mount of the data folder lost the batches that came after it | mended |
 | [late-pause-undoes-a-resume](late-pause-undoes-a-resume.md) | The first try of a `pause` could arrive after the next `resume` | mended |
+| [late-recording-goes-to-a-new-batch-of-the-same-name](late-recording-goes-to-a-new-batch-of-the-same-name.md) | A deleted batch's recording could go to a new batch of the same name | mended |
 | [late-removal-destroys-a-cluster-that-has-just-moved](late-removal-destroys-a-cluster-that-has-just-moved.md) | The leader's own late removal destroyed a cluster that had just moved | mended |
 | [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | mended |
 | [late-start-leaves-an-unclaimed-cluster](late-start-leaves-an-unclaimed-cluster.md) | A `start` or `fork` that comes after its caller has gone leaves a cluster | mended |
@@ -442,6 +462,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [light-group-takes-a-heavy-groups-cpus](light-group-takes-a-heavy-groups-cpus.md) | With several CPUs, a light group took a heavy group's | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
 | [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differs from its file | mended |
+| [links-alias-leads-to-another-services-target](links-alias-leads-to-another-services-target.md) | A link's alias led to another service's target | mended |
 | [list-over-several-lines-is-refused](list-over-several-lines-is-refused.md) | A list over several lines was refused as not YAML | mended |
 | [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
 | [lock-taken-before-a-file-has-its-name-has-two-winners](lock-taken-before-a-file-has-its-name-has-two-winners.md) | A lock that was taken before a file had its name had two winners | mended |
@@ -450,6 +471,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [log-search-reads-colour-codes](log-search-reads-colour-codes.md) | The page's search of a log read its colour codes | mended |
 | [logs-are-refused-as-a-host-is-lost](logs-are-refused-as-a-host-is-lost.md) | Logs, warps and output were refused as a host was lost | mended |
 | [logs-breaks-a-long-line-and-its-characters](logs-breaks-a-long-line-and-its-characters.md) | `logs` broke a long line and its characters | mended |
+| [logs-follow-ends-early-after-an-outage-and-a-move](logs-follow-ends-early-after-an-outage-and-a-move.md) | `logs --follow` ended early after an outage and a move | mended |
 | [logs-of-a-lost-cluster-look-whole](logs-of-a-lost-cluster-look-whole.md) | The logs of a cluster that lost a host looked whole | mended |
 | [logs-of-large-ended-cluster-never-come](logs-of-large-ended-cluster-never-come.md) | The logs of a large ended cluster never came from a slow store | mended |
 | [logs-since-drops-a-line-that-until-drops-too](logs-since-drops-a-line-that-until-drops-too.md) | A line was in neither `logs --since T` nor `logs --until T` | mended |
@@ -480,6 +502,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
+| [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
 | [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
 | [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
@@ -489,8 +512,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
 | [mount-through-a-link-is-empty](mount-through-a-link-is-empty.md) | A mount through a link was empty | mended |
 | [mounted-folder-loses-its-owner](mounted-folder-loses-its-owner.md) | A mounted folder lost its owner | mended |
+| [move-during-a-short-cut-loses-a-spread-cluster](move-during-a-short-cut-loses-a-spread-cluster.md) | A move during a short cut lost a spread cluster | mended |
 | [move-or-save-clears-the-gs-base](move-or-save-clears-the-gs-base.md) | A move or a save cleared the GS base | mended |
 | [move-tries-the-same-failing-host-until-the-deadline](move-tries-the-same-failing-host-until-the-deadline.md) | A move tried the same failing host until the deadline | mended |
+| [moved-part-meets-a-stream-of-an-earlier-move](moved-part-meets-a-stream-of-an-earlier-move.md) | A part that moved back to a host met a stream of an earlier move | mended |
 | [moved-results-lose-their-only-upload](moved-results-lose-their-only-upload.md) | Results that were moved lost their only upload | mended |
 | [mute-that-matches-a-members-name-hides-its-assertions-in-retry](mute-that-matches-a-members-name-hides-its-assertions-in-retry.md) | A mute that matched a member's name hid its assertions in `search` and `retry` | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
@@ -517,9 +542,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
 | [one-flipped-bit-in-the-snapshot-loses-the-farm](one-flipped-bit-in-the-snapshot-loses-the-farm.md) | One flipped bit in the snapshot lost the farm | mended |
+| [one-hang-is-fifty-findings](one-hang-is-fifty-findings.md) | One hang was fifty findings | mended |
 | [one-hung-write-stalls-a-lone-controller](one-hung-write-stalls-a-lone-controller.md) | One hung write stalled a lone controller | mended |
 | [one-large-batch-stops-an-etcd-farm-for-good](one-large-batch-stops-an-etcd-farm-for-good.md) | One large batch stopped an etcd farm for good | mended |
 | [one-large-episode-starves-its-whole-kind-for-ever](one-large-episode-starves-its-whole-kind-for-ever.md) | One large episode kept its whole kind from starting | mended |
+| [one-mounted-file-makes-a-whole-folder-shared](one-mounted-file-makes-a-whole-folder-shared.md) | One mounted file made mappings fail in a whole folder | mended |
 | [one-request-takes-all-the-leaders-memory](one-request-takes-all-the-leaders-memory.md) | One request took all the leader's memory | mended |
 | [one-unreadable-object-keeps-every-controller-from-leading](one-unreadable-object-keeps-every-controller-from-leading.md) | One unreadable object kept the whole farm down | mended |
 | [one-unreadable-result-hangs-collect](one-unreadable-result-hangs-collect.md) | One unreadable result hung `collect` | mended |
@@ -531,6 +558,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [orders-say-that-a-starting-cluster-has-ended](orders-say-that-a-starting-cluster-has-ended.md) | Orders said that a starting cluster had ended | mended |
 | [other-group-starves-a-nicer-thread](other-group-starves-a-nicer-thread.md) | Another group's waiting thread starved a nicer thread | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
+| [other-users-can-read-and-supply-a-shelfs-trunks](other-users-can-read-and-supply-a-shelfs-trunks.md) | Other users could read and supply the trunks on an open shelf | mended |
 | [out-of-memory-kills-the-wrong-process](out-of-memory-kills-the-wrong-process.md) | A small supervisor was killed for its worker's memory | mended |
 | [output-is-refused-by-a-leader-that-then-dies](output-is-refused-by-a-leader-that-then-dies.md) | A short-lived leader refused finished clusters' output | mended |
 | [overlapping-execs-hang-a-spread-cluster](overlapping-execs-hang-a-spread-cluster.md) | Overlapping commands hung a spread cluster, which could then run free | mended |
@@ -542,9 +570,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [overwriting-given-file-runs-out-of-memory](overwriting-given-file-runs-out-of-memory.md) | Scattered overwrites of a given file gave a false kill for memory | mended |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | narrowed |
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
+| [own-exit-soon-after-a-term-is-excused](own-exit-soon-after-a-term-is-excused.md) | A command's own exit soon after a `TERM` is excused | open |
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
 | [package-upgrade-leaves-controllers-down](package-upgrade-leaves-controllers-down.md) | Upgrading the package left the other controllers down | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
+| [page-search-misses-text-in-a-long-line](page-search-misses-text-in-a-long-line.md) | The page's search missed text in a long line | mended |
 | [page-shows-untested-batches-as-green](page-shows-untested-batches-as-green.md) | The page showed untested and cancelled batches as green | mended |
 | [pages-read-from-a-file-are-in-no-peak](pages-read-from-a-file-are-in-no-peak.md) | Pages that were only read from a mapped file are in no figure of memory | mended |
 | [panic-in-a-task-is-ignored](panic-in-a-task-is-ignored.md) | A panic in one of the leader's tasks was ignored | mended |
@@ -556,9 +586,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [paused-leader-and-stalled-s3-lose-every-cluster](paused-leader-and-stalled-s3-lose-every-cluster.md) | A paused leader and a stalled S3 together lost every cluster | mended |
 | [paused-leader-deletes-restored-results](paused-leader-deletes-restored-results.md) | A paused leader deleted restored results | mended |
 | [paused-replay-hides-a-late-difference](paused-replay-hides-a-late-difference.md) | A paused replay hid a late difference | mended |
+| [paused-trunk-keeps-a-moving-cluster-out](paused-trunk-keeps-a-moving-cluster-out.md) | A paused trunk kept the room that a caller's cluster needed to move | mended |
 | [paused-trunks-fill-the-host](paused-trunks-fill-the-host.md) | More trunks booted while branches waited, until the host had no memory | mended |
 | [pieces-overflow-the-hosts-mappings](pieces-overflow-the-hosts-mappings.md) | The pieces of mapped files overflowed the host's mappings | mended |
 | [pinned-digest-runs-another-image](pinned-digest-runs-another-image.md) | A pinned digest ran another image | mended |
+| [pinned-image-in-a-joint-archive-cannot-be-named](pinned-image-in-a-joint-archive-cannot-be-named.md) | A pinned image in an archive of several could not be named | mended |
 | [pipe-packet-mode-loses-bytes](pipe-packet-mode-loses-bytes.md) | A pipe in packet mode lost bytes | mended |
 | [placement-ignores-the-agents-own-memory](placement-ignores-the-agents-own-memory.md) | Placement left out what the agent itself keeps for a cluster | mended |
 | [planned-cut-of-an-unused-port-passes](planned-cut-of-an-unused-port-passes.md) | A planned cut of an unused port passed | mended |
@@ -568,7 +600,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [polling-writer-waits-for-its-own-tail](polling-writer-waits-for-its-own-tail.md) | A writer that used `MSG_MORE` and polled waited for its own tail over loopback | mended |
 | [port-bound-after-a-refusal-is-lost](port-bound-after-a-refusal-is-lost.md) | A port that was bound after a refused `connect` was lost | mended |
 | [posix-timer-loses-its-phase](posix-timer-loses-its-phase.md) | A periodic absolute timer lost its phase | mended |
+| [post-start-runs-again-at-each-restart](post-start-runs-again-at-each-restart.md) | `post_start` hooks ran again at each restart | mended |
+| [power-loss-after-a-freeze-spares-a-shared-volume-and-passes](power-loss-after-a-freeze-spares-a-shared-volume-and-passes.md) | A power loss after a freeze spared a shared volume, and passed | mended |
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
+| [power-loss-spares-a-partly-shared-folder](power-loss-spares-a-partly-shared-folder.md) | A power loss spares a folder of which another service mounts a part | open |
 | [preemption-exhausts-host-mappings](preemption-exhausts-host-mappings.md) | Preemption used up the host's mappings | mended |
 | [private-copy-is-overwritten-by-write](private-copy-is-overwritten-by-write.md) | A private page that was stored to was overwritten by a later `write` | mended |
 | [private-mapping-differs-after-a-fork](private-mapping-differs-after-a-fork.md) | A private mapping once showed other data after a fork of the cluster | mended |
@@ -586,7 +621,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [proxys-time-out-ends-forward](proxys-time-out-ends-forward.md) | A proxy's time-out ended `forward` | mended |
 | [psutil-raises-in-a-member](psutil-raises-in-a-member.md) | Some of psutil's functions raised in a member | mended |
 | [pytest-boots-use-up-a-teams-cap](pytest-boots-use-up-a-teams-cap.md) | pytest's boots used up a team's cap | mended |
+| [pytest-errs-with-a-farm-for-each-test](pytest-errs-with-a-farm-for-each-test.md) | pytest had an error with a farm for each test | mended |
 | [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
+| [pytest-fails-a-test-that-ends-before-a-planned-fault-acts](pytest-fails-a-test-that-ends-before-a-planned-fault-acts.md) | pytest failed a test that ended before its file's fault had acted | mended |
 | [pytest-fails-sound-tests-for-their-copies](pytest-fails-sound-tests-for-their-copies.md) | pytest failed sound tests for their copies | mended |
 | [pytest-is-silent-about-an-incomplete-fork](pytest-is-silent-about-an-incomplete-fork.md) | pytest was silent about a fork that ended as `incomplete` | mended |
 | [pytest-marks-with-unlike-vars-share-a-boot](pytest-marks-with-unlike-vars-share-a-boot.md) | pytest marks whose variables were `1`, `1.0` and `True` shared a boot | mended |
@@ -598,6 +635,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-passes-once-its-forks-lease-ran-out](pytest-passes-once-its-forks-lease-ran-out.md) | pytest passed once its fork's lease had run out | mended |
 | [pytest-passes-over-a-broken-assertion](pytest-passes-over-a-broken-assertion.md) | A pytest test passed though its cluster had broken an assertion | mended |
 | [pytest-passes-over-an-unfinished-assertion](pytest-passes-over-an-unfinished-assertion.md) | A pytest test passed over an unfinished assertion | mended |
+| [pytest-pauses-a-cluster-under-a-fixtures-forward](pytest-pauses-a-cluster-under-a-fixtures-forward.md) | pytest paused a cluster under a fixture's `forward` | mended |
 | [pytest-runs-a-sound-test-into-the-default-duration](pytest-runs-a-sound-test-into-the-default-duration.md) | pytest ran a sound test into the default duration, and failed it | mended |
 | [pytest-runs-other-files-for-a-linked-episode](pytest-runs-other-files-for-a-linked-episode.md) | pytest ran other files for a linked episode | mended |
 | [pytest-skip-or-xfail-hides-a-crash](pytest-skip-or-xfail-hides-a-crash.md) | A skip or an `xfail` hid a crash | mended |
@@ -632,6 +670,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-wait-hangs-beside-exec](python-wait-hangs-beside-exec.md) | Python's `wait` hung beside an `exec` | mended |
 | [python-workers-get-each-others-verdicts](python-workers-get-each-others-verdicts.md) | Forked Python workers got each other's verdicts | mended |
 | [queued-sweep-of-the-last-release-owes-more-after-the-upgrade](queued-sweep-of-the-last-release-owes-more-after-the-upgrade.md) | A sweep that the last release had queued owed more after the upgrade | mended |
+| [race-window-with-no-counted-call-shows-less](race-window-with-no-counted-call-shows-less.md) | In a large program, a race window with no counted call may show less often | mended |
 | [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | mended |
 | [raised-weight-keeps-its-old-debt](raised-weight-keeps-its-old-debt.md) | A group or thread whose weight was raised kept the debt from its old weight | mended |
 | [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answered as Linux would not | mended |
@@ -649,6 +688,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reason-blames-a-missing-setup-complete](reason-blames-a-missing-setup-complete.md) | A reason blamed a missing `setup_complete` that nothing needed | mended |
 | [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needs `-f` | mended |
 | [reboot-that-never-happened-passes](reboot-that-never-happened-passes.md) | A reboot that never happened passed | mended |
+| [rebooted-hosts-are-refused-for-ten-minutes](rebooted-hosts-are-refused-for-ten-minutes.md) | Hosts that rebooted together were refused for ten minutes | mended |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
@@ -700,6 +740,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-into-a-new-place-brings-a-revoked-token-back](restore-into-a-new-place-brings-a-revoked-token-back.md) | A restore into a new place brought a revoked token back | mended |
 | [restore-is-refused-after-a-start-on-empty-stores](restore-is-refused-after-a-start-on-empty-stores.md) | A restore was refused if a controller had run on the empty stores first | mended |
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
+| [restore-of-a-copy-from-mid-restore-exits-0-and-is-refused](restore-of-a-copy-from-mid-restore-exits-0-and-is-refused.md) | A restore of a copy from within another exited with 0, and was refused | mended |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
 | [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | mended |
@@ -715,6 +756,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [results-hold-edited-image](results-hold-edited-image.md) | An image that was edited in mid-run was saved as edited | mended |
 | [results-on-a-mount-are-silently-lost](results-on-a-mount-are-silently-lost.md) | `results` under a mount were left out with no notice | mended |
 | [results-with-odd-names-overwrite-each-other](results-with-odd-names-overwrite-each-other.md) | Results whose names are not UTF-8 overwrote each other | mended |
+| [resume-exits-0-without-resuming](resume-exits-0-without-resuming.md) | `resume` exited with 0 and left its cluster paused | mended |
 | [resume-that-is-paused-short-exits-with-0](resume-that-is-paused-short-exits-with-0.md) | `resume --until` exited with 0 when another caller paused the cluster first | mended |
 | [resume-until-gives-up-when-the-leader-restarts](resume-until-gives-up-when-the-leader-restarts.md) | `resume --until` gave up when the leader restarted | mended |
 | [resumed-listing-skips-files](resumed-listing-skips-files.md) | A listing that was resumed on a new descriptor skipped files | mended |
@@ -723,6 +765,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-calls-a-shifted-draw-a-fix](retry-calls-a-shifted-draw-a-fix.md) | `retry` called a program fixed that only drew its numbers in another order | mended |
 | [retry-counts-untried-runs-as-passed](retry-counts-untried-runs-as-passed.md) | `retry` counted untried runs as passed | mended |
 | [retry-drops-the-relaunch-after-a-signal](retry-drops-the-relaunch-after-a-signal.md) | `retry` dropped the `relaunch` after a signal | mended |
+| [retry-fails-a-true-fix-that-takes-longer](retry-fails-a-true-fix-that-takes-longer.md) | `retry` failed a true fix that takes longer | mended |
 | [retry-fixed-before-the-restart](retry-fixed-before-the-restart.md) | `retry` said `fixed` though no run reached the restart | mended |
 | [retry-fixed-by-rewording-a-line](retry-fixed-by-rewording-a-line.md) | `retry` said `fixed` though no fault found its line | mended |
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
@@ -732,17 +775,21 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
-| [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | mended |
+| [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
+| [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
 | [retry-says-fixed-of-a-regression-behind-a-flaky-test](retry-says-fixed-of-a-regression-behind-a-flaky-test.md) | `retry` missed a regression behind a flaky test | mended |
+| [retry-says-fixed-of-half-a-fix-within-the-searchs-window](retry-says-fixed-of-half-a-fix-within-the-searchs-window.md) | `retry` said `fixed` of programs that it had seen fail | mended |
 | [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | mended |
 | [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
 | [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | mended |
+| [revoked-token-keeps-its-streams-after-an-outage](revoked-token-keeps-its-streams-after-an-outage.md) | A revoked token kept its streams after an outage of the store | mended |
 | [rewriting-a-scattered-mapping-in-a-branch-kills-workers](rewriting-a-scattered-mapping-in-a-branch-kills-workers.md) | Rewriting the file under a scattered private mapping in a branch gets workers killed | open |
 | [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | mended |
+| [ring-of-three-cuts-nothing-and-passes](ring-of-three-cuts-nothing-and-passes.md) | A ring of three sides cut nothing, and passed | mended |
 | [rm-gives-up-when-its-controller-dies](rm-gives-up-when-its-controller-dies.md) | `rm` gives up when its controller dies | mended |
 | [rm-of-a-paused-trunk-under-a-new-leader-ends-its-branches](rm-of-a-paused-trunk-under-a-new-leader-ends-its-branches.md) | `rm` of a paused trunk under a new leader ended its queued branches | mended |
 | [rm-of-a-trunk-ends-its-queued-branches](rm-of-a-trunk-ends-its-queued-branches.md) | `rm` of a paused trunk ended its queued branches | mended |
@@ -763,12 +810,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-uploads-its-own-results](run-uploads-its-own-results.md) | `run` uploaded its own results | mended |
 | [running-branch-toml-deletes-it](running-branch-toml-deletes-it.md) | Running a `branch.toml` deleted it, and the failure's recording | mended |
 | [running-program-on-a-shared-volume-can-be-overwritten](running-program-on-a-shared-volume-can-be-overwritten.md) | A running program on a shared volume could be overwritten | mended |
+| [running-up-that-started-anew-refuses-restored-tokens](running-up-that-started-anew-refuses-restored-tokens.md) | A running `up` that had started anew refused restored tokens | mended |
 | [s3-500-for-one-object-stops-the-farm](s3-500-for-one-object-stops-the-farm.md) | One object for which S3 always answered 500 looked like an outage | mended |
 | [same-compose-run-is-refused-after-the-upgrade](same-compose-run-is-refused-after-the-upgrade.md) | The same `run` of a Compose file was refused after the upgrade | mended |
 | [sanitized-program-replays-a-hundred-times-slower](sanitized-program-replays-a-hundred-times-slower.md) | A program under AddressSanitizer replayed a hundred times slower | mended |
 | [saving-a-private-mapping-kills-forked-workers](saving-a-private-mapping-kills-forked-workers.md) | Saving a private mapping to its file got forked workers killed for memory | narrowed |
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping got forked workers killed for memory | mended |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |
+| [scripts-shutdown-on-hup-is-incomplete](scripts-shutdown-on-hup-is-incomplete.md) | A script's shutdown on `HUP` was `incomplete` | mended |
 | [sdk-output-by-its-other-name-drops-every-assertion](sdk-output-by-its-other-name-drops-every-assertion.md) | Another name for the file of assertions turned them all off | mended |
 | [seal-breaks-by-itself-on-an-overlay](seal-breaks-by-itself-on-an-overlay.md) | A seal breaks by itself on an overlay | mended |
 | [search-across-an-upgrade-loses-runs](search-across-an-upgrade-loses-runs.md) | A search that went on after an upgrade lost runs | mended |
@@ -797,13 +846,17 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-try-at-an-upgrade-stops-the-farm](second-try-at-an-upgrade-stops-the-farm.md) | The runbook's way to undo an upgrade stopped the next one | mended |
 | [second-upgrade-drops-verdicts-of-a-running-batch](second-upgrade-drops-verdicts-of-a-running-batch.md) | A second upgrade dropped the verdicts of a running batch | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
+| [self-check-in-three-streams-sees-a-mark](self-check-in-three-streams-sees-a-mark.md) | A program that checked its code in three streams saw a mark | mended |
 | [self-check-through-a-pointer-spoils-replay](self-check-through-a-pointer-spoils-replay.md) | A self-check that called through a pointer spoiled a replay | mended |
 | [semaphore-among-other-waits-runs-side-by-side](semaphore-among-other-waits-runs-side-by-side.md) | Short jobs under a semaphore ran side by side if their threads also waited for something else | mended |
 | [semaphore-waiter-misses-its-wake-up](semaphore-waiter-misses-its-wake-up.md) | System V semaphores' waiters missed their wake-up | mended |
 | [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | mended |
 | [server-that-exits-at-once-passes](server-that-exits-at-once-passes.md) | A Compose run passed whose servers had exited at once | mended |
+| [server-that-its-health-check-ends-passes-as-a-job](server-that-its-health-check-ends-passes-as-a-job.md) | A server that its health check had ended passed as a job | mended |
+| [service-has-no-cgroup-limits-to-read](service-has-no-cgroup-limits-to-read.md) | A service cannot read its limits from its cgroup | open |
 | [service-stopped-by-a-signal-is-never-started-again](service-stopped-by-a-signal-is-never-started-again.md) | A service that a signal had stopped was never started again | mended |
 | [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | mended |
+| [services-have-no-reverse-names](services-have-no-reverse-names.md) | A service's address led back to no name | mended |
 | [shared-code-reads-the-hosts-counter](shared-code-reads-the-hosts-counter.md) | Code written into a shared, executable mapping read the host's counter | mended |
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
 | [shared-memory-escapes-memory-cap](shared-memory-escapes-memory-cap.md) | Anonymous shared memory escaped the memory cap | mended |
@@ -830,6 +883,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [signal-that-kills-a-test-command-fails-the-run](signal-that-kills-a-test-command-fails-the-run.md) | A signal that killed a test command failed the run | mended |
 | [signal-to-process-1-is-dropped](signal-to-process-1-is-dropped.md) | A signal to process 1 of a service was dropped | mended |
 | [signals-make-polling-work-free](signals-make-polling-work-free.md) | Signals made work that polls a flag free | mended |
+| [signed-put-has-no-signed-length](signed-put-has-no-signed-length.md) | A signed PUT has no signed length | mended |
 | [sigterm-fails-a-cluster-with-an-open-connection](sigterm-fails-a-cluster-with-an-open-connection.md) | SIGTERM failed a cluster that had an open connection | mended |
 | [silent-peer-with-a-withdrawn-window-is-kept-too-long](silent-peer-with-a-withdrawn-window-is-kept-too-long.md) | A peer that took its TCP window back and fell silent was waited for too long | mended |
 | [simultaneous-close-test-rests-on-the-date](simultaneous-close-test-rests-on-the-date.md) | The test of a simultaneous close failed at some dates | mended |
@@ -864,6 +918,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [snapshot-in-a-swapped-bucket-stops-its-farm](snapshot-in-a-swapped-bucket-stops-its-farm.md) | A log's snapshot that landed in a swapped bucket stopped the farm there | mended |
 | [sockets-and-devices-are-dropped-silently](sockets-and-devices-are-dropped-silently.md) | A folder's sockets and devices were left out with no word | mended |
 | [sockets-differ-in-small-ways](sockets-differ-in-small-ways.md) | Sockets differed from Linux in five small ways | mended |
+| [sound-templates-are-called-misplaced](sound-templates-are-called-misplaced.md) | Sound templates were called misplaced | mended |
 | [space-after-comma-splits-a-partitions-side](space-after-comma-splits-a-partitions-side.md) | A space after a comma split a partition's side | mended |
 | [sparse-mapped-stores-fill-the-disk](sparse-mapped-stores-fill-the-disk.md) | 13 MiB of mapped stores filled a disk of 4 GiB | mended |
 | [sparse-upload-takes-all-an-agents-memory](sparse-upload-takes-all-an-agents-memory.md) | A sparse upload took all an agent's memory | mended |
@@ -888,6 +943,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blames its caller if the only host that fits is drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | mended |
+| [starting-anew-before-a-restore-brings-a-revoked-token-back](starting-anew-before-a-restore-brings-a-revoked-token-back.md) | Starting anew before a restore brought a revoked token back | mended |
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
 | [static-shell-gets-the-sdks-notice](static-shell-gets-the-sdks-notice.md) | A script got the notice about `get_random()` | mended |
@@ -900,6 +956,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stepping-slows-every-warp](stepping-slows-every-warp.md) | Each `resume --until` left a stop on the schedule | mended |
 | [stopped-and-continued-hold-never-ends](stopped-and-continued-hold-never-ends.md) | A `hold` that was stopped and continued as it began never ended | mended |
 | [stopped-command-keeps-the-shelf-locked](stopped-command-keeps-the-shelf-locked.md) | A held lock on the shelf hung every run with a `fork_at` | mended |
+| [stopped-service-still-resolves](stopped-service-still-resolves.md) | A service that has stopped still has its names | open |
 | [stopped-splice-keeps-its-pipe](stopped-splice-keeps-its-pipe.md) | A stopped `splice` kept its pipe from everyone | mended |
 | [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | mended |
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
@@ -907,11 +964,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading left a kept trunk stale | mended |
 | [store-that-loses-its-last-second-is-served](store-that-loses-its-last-second-is-served.md) | A store that lost its last second was served | mended |
 | [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
+| [stores-beside-generated-code-are-charged-for-hidden-faults](stores-beside-generated-code-are-charged-for-hidden-faults.md) | A program that wrote and ran generated code by turns read 40 times too long | mended |
 | [stray-snapshot-stops-every-controller](stray-snapshot-stops-every-controller.md) | A stray file in the log kept every controller from leading | mended |
 | [stuck-guest-at-the-end-outlasts-real-limit](stuck-guest-at-the-end-outlasts-real-limit.md) | A guest that is stuck as it powers off held the run past `real_limit` | mended |
 | [stuck-part-stalls-the-rota](stuck-part-stalls-the-rota.md) | One stuck part could stall every part that waited for a turn | mended |
 | [stuck-starts-stop-all-launches](stuck-starts-stop-all-launches.md) | Starts that were stuck on 128 hosts stopped all launches | mended |
 | [suite-passes-without-a-folder-that-has-a-record-json](suite-passes-without-a-folder-that-has-a-record-json.md) | A suite passed without a folder that had the user's own `record.json` | mended |
+| [suite-with-a-link-to-shared-parts-is-refused](suite-with-a-link-to-shared-parts-is-refused.md) | A suite with a link to shared parts was refused | mended |
 | [sweep-exits-0-with-no-branch-passed](sweep-exits-0-with-no-branch-passed.md) | A sweep exited 0 though no branch had all its faults | mended |
 | [sweep-gets-one-place-whatever-its-priority](sweep-gets-one-place-whatever-its-priority.md) | A sweep got one place, whatever its priority | mended |
 | [sweep-passes-though-no-fault-acted](sweep-passes-though-no-fault-acted.md) | A sweep passed though none of its faults had acted | mended |
@@ -959,6 +1018,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [undone-restore-drops-newer-tokens](undone-restore-drops-newer-tokens.md) | Undoing a restore dropped the newer tokens | mended |
 | [undone-restore-revokes-tokens-of-the-released-build](undone-restore-revokes-tokens-of-the-released-build.md) | An undone restore revoked the tokens that 9b1f49ad had made | mended |
 | [undone-upgrade-strands-every-running-search](undone-upgrade-strands-every-running-search.md) | Undoing an upgrade stranded every running search | mended |
+| [unflushed-stores-pass-after-munmap](unflushed-stores-pass-after-munmap.md) | Unflushed stores to a shared file passed after `munmap` | mended |
+| [unflushed-truncation-of-a-shared-file-passes](unflushed-truncation-of-a-shared-file-passes.md) | A power loss spared an unflushed truncation of a shared file, and passed | mended |
 | [unit-leaves-a-controller-down-whose-port-was-busy](unit-leaves-a-controller-down-whose-port-was-busy.md) | The unit left a controller down whose port was busy | mended |
 | [unix-datagram-sender-has-a-buffer-for-each-receiver](unix-datagram-sender-has-a-buffer-for-each-receiver.md) | A Unix datagram sender had a buffer for each receiver | mended |
 | [unix-sockets-in-a-ring-never-close](unix-sockets-in-a-ring-never-close.md) | Unix sockets in a ring never closed | mended |
@@ -966,6 +1027,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unmounted-reader-on-pre-upgrade-etcd-denies-batches](unmounted-reader-on-pre-upgrade-etcd-denies-batches.md) | With no mount, an etcd from before the upgrade was shown as the farm | mended |
 | [unplanned-mount-at-the-upgrade-hides-a-batch](unplanned-mount-at-the-upgrade-hides-a-batch.md) | A mount that nothing names hides a batch at the first start after the upgrade | mended |
 | [unprivileged-service-cannot-bind-a-low-port](unprivileged-service-cannot-bind-a-low-port.md) | An unprivileged service cannot bind a low port | mended |
+| [unquoted-date-differs-from-compose](unquoted-date-differs-from-compose.md) | An unquoted date reached a program unlike under Compose | mended |
 | [unread-empty-packet-resets-the-peer](unread-empty-packet-resets-the-peer.md) | One unread empty packet made a close reset its peer | mended |
 | [unreadable-clusters-hold-up-every-verdict-of-their-host](unreadable-clusters-hold-up-every-verdict-of-their-host.md) | Sixteen outputs that could not be stored held up all others | mended |
 | [unreadable-false-assertion-passes](unreadable-false-assertion-passes.md) | An unreadable assertion passed if its keys came in another order | mended |
@@ -977,6 +1039,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [up-begins-a-farm-beneath-a-bare-mount-point](up-begins-a-farm-beneath-a-bare-mount-point.md) | `up` begins a new farm beneath a bare mount point if it has no note | open |
 | [up-started-during-its-restore-loses-every-teams-token](up-started-during-its-restore-loses-every-teams-token.md) | An `up` that was started during its restore lost every team's token | mended |
 | [upgrade-on-a-nearly-full-object-disk-locks-out-both-versions](upgrade-on-a-nearly-full-object-disk-locks-out-both-versions.md) | An upgrade on a nearly full object disk locked out both versions | mended |
+| [upgrade-passes-a-queued-branch-whose-fault-never-acted](upgrade-passes-a-queued-branch-whose-fault-never-acted.md) | The upgrade passed a lone drawn branch whose fault never acted | mended |
+| [upgrade-refuses-a-repeated-retry-or-shrink](upgrade-refuses-a-repeated-retry-or-shrink.md) | The upgrade refused a repeated `retry` or `shrink` | mended |
 | [upgrade-takes-a-hand-written-branch-for-drawn-and-passes-it](upgrade-takes-a-hand-written-branch-for-drawn-and-passes-it.md) | The upgrade took a written branch for a drawn one, and passed its batch | mended |
 | [upgrade-takes-its-term-from-the-date](upgrade-takes-its-term-from-the-date.md) | An upgraded store's terms went on from the date alone | mended |
 | [upload-makes-an-agent-write-outside-its-folder](upload-makes-an-agent-write-outside-its-folder.md) | An upload made an agent write outside its folder | mended |
@@ -995,6 +1059,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [verdicts-end-before-their-batch-does](verdicts-end-before-their-batch-does.md) | A stream of verdicts ended while its batch still read as running | mended |
 | [vfork-child-enlarges-its-parents-stack](vfork-child-enlarges-its-parents-stack.md) | A `vfork` child's raised stack limit stayed with its parent | mended |
 | [voidstar-placeholder-installed-later-swallows-assertions](voidstar-placeholder-installed-later-swallows-assertions.md) | A placeholder library that came after the boot swallowed assertions | mended |
+| [volume-at-etc-breaks-names](volume-at-etc-breaks-names.md) | A volume at `/etc` left a service without names | mended |
+| [volume-at-var-breaks-later-mounts](volume-at-var-breaks-later-mounts.md) | A mount at `/var` or `/var/lib` kept later volumes from being mounted | mended |
 | [volume-keeps-hard-links-into-the-image](volume-keeps-hard-links-into-the-image.md) | A volume kept hard links into its image | mended |
 | [vsyscall-fails-the-cluster](vsyscall-fails-the-cluster.md) | A call into the vsyscall page failed the cluster | mended |
 | [wait-for-log-gives-half-a-line](wait-for-log-gives-half-a-line.md) | `wait_for_log` gave half a line | mended |
@@ -1010,6 +1076,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [watcher-never-hears-of-unmount](watcher-never-hears-of-unmount.md) | inotify said nothing at an unmount | mended |
 | [what-fits-no-disk-takes-minutes-to-fail](what-fits-no-disk-takes-minutes-to-fail.md) | An upload or output that fits no disk took four minutes to fail | mended |
 | [whole-false-assertion-is-held-past-the-verdict](whole-false-assertion-is-held-past-the-verdict.md) | A whole false assertion was held past the verdict | mended |
+| [whole-fault-line-after-a-failed-probe-is-dropped](whole-fault-line-after-a-failed-probe-is-dropped.md) | A whole fault line was dropped after a failed probe | mended |
 | [why-blames-a-harmless-partition](why-blames-a-harmless-partition.md) | `why` blamed a harmless partition | mended |
 | [why-counts-an-unchecked-fork-as-a-pass](why-counts-an-unchecked-fork-as-a-pass.md) | `why` counted a fork whose checks were not made as one that did not fail | mended |
 | [why-examines-the-muted-test-and-not-the-finding](why-examines-the-muted-test-and-not-the-finding.md) | `why` examined a muted test, and not the finding | mended |
