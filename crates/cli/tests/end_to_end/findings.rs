@@ -163,9 +163,9 @@ fn a_steered_failure_comes_back_however_long_its_program_takes_to_draw() {
     let source =
         "unsigned long fuzz_get_random(void), init_coverage_module(long, char *), notify_coverage(long), sleep(int);
         int main(int count, char **words) {
-            long first = init_coverage_module(6, \"gates\");
+            long first = init_coverage_module(9, \"gates\");
             sleep(words[1][0] - '0');
-            for (int gate = 1; gate <= 5; notify_coverage(first + gate++)) if (fuzz_get_random() % 4) return 0;
+            for (int gate = 1; gate <= 8; notify_coverage(first + gate++)) if (fuzz_get_random() % 4) return 0;
             return 1;
         }";
     farm.write("gates.c", source).shell(
@@ -174,7 +174,7 @@ fn a_steered_failure_comes_back_however_long_its_program_takes_to_draw() {
     );
     let episode = "computing = 'free'\nseed = 1\nsweep = [{ actions = [] }]
         member = [{ name = 'm', verdict = true, command = ['/gates', '1 second'], files = { '/gates' = 'gates' } }]";
-    farm.write("e.toml", episode).lockstep(&["search", "e.toml", "--first"]).exits(1);
+    farm.write("e.toml", episode).lockstep(&["search", "e.toml", "--first", "--for", "1h"]).exits(1);
     let (file, found) = ("out/e.failure-1/branch.toml", farm.read("out/e.failure-1/branch.toml"));
     for delay in ["0", "5"] {
         let ran = farm.write(file, found.replace("1 second", delay)).lockstep(&["run", file, "--out", "again"]);
