@@ -114,7 +114,7 @@ fn a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again() {
     let mut session = Session::new();
     let began_ns = session.now_ns();
     let began_on_server_ns = session.ask(
-        "import signal; say(); signal.signal(14, lambda *_: [say(), c.shutdown(socket.SHUT_WR)]); signal.alarm(1000)",
+        "import signal; say(); signal.signal(14, lambda *_: [say(), time.sleep(2), c.shutdown(socket.SHUT_WR)]); signal.alarm(1000)",
     );
     let asked_ns = session.now_ns();
     assert_eq!(exit_code(&mut session.resume_until("1h")), Some(0));
