@@ -14,4 +14,4 @@ The leak of stops that made pauses grow is [mended](stepping-slows-every-warp.md
 
 **What is left.** A hypervisor that takes over a few percent of the cores' time, an agent with no real-time priority, and any network whose one-way delay is near 1 ms. Callers' clusters that outnumber the cores were not measured. No clock is wrong for it.
 
-**Test.** `room::tests::each_part_of_a_busy_spread_cluster_gets_a_core_and_those_of_paced_ones_share`, which was not seen to fail. The two rules of the agent have only `benches/cross_host.py beats`, which replaces the script, since that timed out on slow machines.
+**Test.** `room::tests::each_part_of_a_busy_spread_cluster_gets_a_core_and_those_of_paced_ones_share`, which was not seen to fail. The two rules of the agent have only `benches/cross_host.py beats`. `reproducers/open/spread-pauses-pass-a-millisecond.sh` stays for what is left, with six clusters and no time limit, since sixty timed out on slow machines.
