@@ -46,6 +46,17 @@ const FOLLOW_GAP: Duration = Duration::from_millis(20);
 /// With more followers than this, they take turns, so that together they cost no more.
 static FOLLOWERS: Semaphore = Semaphore::const_new(32);
 
+/// Far below what a controller takes in one message.
+const MOST_FRAME_BYTES: usize = 1 << 20;
+
+fn in_pieces(chunks: ByteStream) -> ByteStream {
+    let pieces = chunks.map_ok(|mut rest| {
+        let count = rest.len().div_ceil(MOST_FRAME_BYTES).max(1);
+        stream::repeat_with(move || Ok(rest.split_to(rest.len().min(MOST_FRAME_BYTES)))).take(count)
+    });
+    pieces.try_flatten().boxed()
+}
+
 /// Takes the descriptors for one of a team's streams.
 fn admit(team: &Team, target: &Target) -> Result<Portion> {
     static DESCRIPTORS: Portions = Portions::new(3);
@@ -123,7 +134,8 @@ impl Node {
                     Target::Departure => self.departure(id)?,
                     _ => in_turns(output(folder, KeepPasses::All)),
                 };
-                let frames = bytes.map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
+                let frames =
+                    in_pieces(bytes).map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
                 let end = stream::once(async move {
                     drop(kept);
                     Frame::Exit(0)
@@ -305,14 +317,22 @@ fn follow_log(part: Part, folder: &Path, members: Vec<String>, query: &LogQuery)
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
     use futures_util::TryStreamExt;
 
     #[tokio::test]
     async fn the_output_of_a_removed_part_is_empty_and_leaves_no_folder() {
         let work = tempfile::tempdir().unwrap();
-        let bytes =
-            super::output(work.path().join("part"), <_>::default()).try_collect::<Vec<_>>().await.unwrap().concat();
+        let bytes = output(work.path().join("part"), <_>::default()).try_collect::<Vec<_>>().await.unwrap().concat();
         assert!(!bytes.is_empty() && tar::Archive::new(&bytes[..]).entries().unwrap().next().is_none());
         assert!(!work.path().join("part").exists());
+    }
+
+    #[tokio::test]
+    async fn a_chunk_that_is_too_long_for_a_frame_arrives_whole_in_several() {
+        let whole = Vec::from_iter((0..2 * MOST_FRAME_BYTES + 1).map(|nth| (nth % 251) as u8));
+        let pieces: Vec<_> = in_pieces(stream::iter([Ok(whole.clone().into())]).boxed()).try_collect().await.unwrap();
+        assert!(pieces.iter().all(|piece| piece.len() <= MOST_FRAME_BYTES) && pieces.concat() == whole);
     }
 }
