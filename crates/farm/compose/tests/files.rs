@@ -150,3 +150,15 @@ fn version_3_had_a_link_as_an_alias_of_its_target() {
         });
     assert_eq!(old, new);
 }
+
+#[test]
+fn only_a_tag_takes_ports_away() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = ["a.yaml", "b.yaml"].map(|name| folder.path().join(name));
+    for (key, tag) in [("ports", ""), ("expose", ""), ("ports", "!reset"), ("expose", "!override")] {
+        fs::write(&files[0], format!("services: {{a: {{image: x, {key}: [80]}}}}")).unwrap();
+        fs::write(&files[1], format!("services: {{a: {{{key}: {tag} []}}}}")).unwrap();
+        let project = lockstep_compose::read(&ComposeProject { files: files.to_vec(), ..Default::default() }).unwrap();
+        assert_eq!(project.members[0].service.as_ref().unwrap().has_ports, tag.is_empty(), "{key}: {tag}");
+    }
+}
