@@ -75,3 +75,13 @@ fn a_branch_that_is_run_alone_is_untried_as_when_it_is_forked() {
         }
     }
 }
+
+#[test]
+fn the_replay_of_a_sweep_exits_as_the_sweep_did() {
+    for (sweep, flaw) in [SWEEPS[1], SWEEPS[3]] {
+        let (scratch, code) = (crate::support::Scratch::new(), flaw.is_some().into());
+        scratch.run(&episode(sweep), &[]).exits(code);
+        let said = scratch.lockstep(&["replay", "out"]).exits(code);
+        assert!(said.stdout.contains("missed a fault") && said.stderr.contains(flaw.unwrap_or("")), "{}", said.stderr);
+    }
+}

@@ -172,6 +172,7 @@ impl Batches<'_> {
                         losses,
                         drawn,
                         reach,
+                        is_replay: episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none()),
                         untried: false,
                         failures,
                         has_more_failures: false,

@@ -324,7 +324,8 @@ impl Batch {
     pub fn count(&mut self, verdict: &VerdictRecord) {
         *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
         self.note_failures(&verdict.failures);
-        self.record.sweeps.add(verdict.slot.job % self.record.files, verdict.sweep(), &verdict.drawn, &verdict.reach);
+        let episode = if verdict.is_replay { 0 } else { verdict.slot.job % self.record.files };
+        self.record.sweeps.add(episode, verdict.sweep(), &verdict.drawn, &verdict.reach);
     }
 
     /// The verdicts that fill chunks, and once it has ended all that are left.

@@ -27,6 +27,9 @@ pub struct VerdictRecord {
     pub drawn: DrawnFaults,
     #[serde(default, skip_serializing_if = "Reach::is_empty")]
     pub reach: Reach,
+    /// A replayed branch is an episode of its own, and only its name tells of its sweep.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_replay: bool,
     /// Only for reading. Up to 9b1f49ad, an untried branch was stored as a pass with this set.
     #[serde(default, skip_serializing)]
     pub untried: bool,
@@ -57,7 +60,8 @@ impl VerdictRecord {
     /// The name of the sweep that drew its faults. A run that is no branch stands for itself.
     pub fn sweep(&self) -> &str {
         let name = self.name.as_deref().unwrap_or_default();
-        name.rsplit_once('-').filter(|_| self.slot.branch.is_some()).map_or(name, |(sweep, _)| sweep)
+        let is_branch = |nth: &str| self.slot.branch.is_some() || self.is_replay && nth.starts_with(char::is_numeric);
+        name.rsplit_once('-').filter(|(_, nth)| is_branch(nth)).map_or(name, |(sweep, _)| sweep)
     }
 
     /// As it is stored.

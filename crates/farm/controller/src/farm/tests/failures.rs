@@ -22,6 +22,7 @@ async fn add_verdicts(leader: &Arc<Leader>, id: &str, messages: Vec<String>) {
         let (slot, (term, name, losses, drawn, untried)) = (Slot { job, trunk: 0, branch: None }, Default::default());
         let verdict = VerdictRecord {
             has_more_failures: false,
+            is_replay: false,
             slot,
             outcome,
             cluster: ClusterId(job.into()),
