@@ -221,7 +221,8 @@ pub enum FromGuest<'a> {
     Buffers {
         bytes: u64,
     },
-    /// Whether a fault found a process or a file to act on, and if not, why. Of a power loss: what it had to spare.
+    /// Whether a fault found a process or a file to act on, and if not, why.
+    /// Of a power loss, a wipe, or a corruption that has already found a file: what it had to spare.
     Found(Result<(), &'a str>),
     /// The first request of its kind since a [`ToGuest::DiskFault`]. On a shared volume, the fault does not act on it.
     DiskUsed {

@@ -282,6 +282,100 @@ fn a_member_that_is_off_shows_its_shared_volume_and_a_wipe_that_spares_that_is_o
     assert_eq!(scratch.read("out/e/results/db/data/row"), "new\n");
 }
 
+/// `db` runs a script, and shares `/v`.
+fn sharing(script: &str) -> Scratch {
+    let backup = service("sleep 1d", json!({"volumes": ["v:/v:ro"]}));
+    project(
+        json!({"db": setting_up(&format!("{script}; sleep 1d"), json!({"volumes": ["v:/v"]})), "backup": backup}),
+        &[],
+    )
+}
+
+fn after_5s(fault: &str) -> String {
+    format!("duration = '99s'\nfault = [{{at = '5s', {fault}}}]")
+}
+
+#[test]
+fn a_corruption_of_own_and_shared_files_is_owed() {
+    let corrupt = |path| after_5s(&format!("corrupt = {{member = 'db', path = '{path}', bits = 1}}"));
+    sharing("mkdir /own; echo 1 | tee /own/x /own/y /v/x; touch /v/y; sync")
+        .ends(&corrupt("/*/x"), "incomplete", "the files of a shared volume")
+        .ends(&corrupt("/*/y"), "pass", "");
+}
+
+#[test]
+fn sendfile_mkdir_and_fallocate_are_requests_for_a_shared_volume() {
+    for (call, key) in
+        [("cat /v/x", "fail_reads = 1.0"), ("mkdir /v/d", "full = true"), ("fallocate -l 9999 /v/x", "full = true")]
+    {
+        let fault = after_5s(&format!("disk = {{member = 'db', {key}}}"));
+        sharing(&format!("echo 1 > /v/x; sync; sleep 9; {call}")).ends(
+            &fault,
+            "incomplete",
+            "requests for a shared volume",
+        );
+    }
+}
+
+#[test]
+fn a_synchronous_write_to_a_shared_volume_flushes_only_itself() {
+    for (first, outcome, words) in [("oflag=dsync", "pass", ""), ("", "incomplete", "not flushed to a shared volume")] {
+        let dd = "/dd if=/dev/zero of=/v/x bs=4096 count=1 conv=notrunc";
+        let scratch = sharing(&format!("{dd} {first}; {dd} seek=1 oflag=dsync"));
+        // BusyBox's has no such flag.
+        scratch.shell("cp /bin/dd images/box; cp -L --parents $(ldd /bin/dd | grep -o '/[^ ]*') images/box");
+        scratch.ends(&after_5s("restart = 'db'"), outcome, words);
+    }
+}
+
+#[test]
+fn a_command_that_starts_again_has_its_old_process_id() {
+    for (end, fault) in [("sleep 1d", "fault = [{at = '5s', relaunch = 'app'}]"), ("exit 1", "")] {
+        let script = format!("if [ -e /pid ]; then [ $(cat /pid) = $$ ]; exit; fi; echo $$ > /pid; sleep 1d & {end}");
+        let app = setting_up(&script, json!({"restart": "on-failure:2"}));
+        let scratch = project(json!({"app": app, "other": service("sleep 1d", json!({}))}), &[]);
+        scratch.ends(&format!("duration = '99s'\n{fault}"), "pass", "");
+    }
+}
+
+#[test]
+fn a_subpath_follows_links_within_its_shared_volume() {
+    for (target, outcome, words) in [("../r1", "pass", ""), ("../../r1", "fail", "127"), ("now", "fail", "127")] {
+        let deploy = service(
+            &format!("cd /v; mkdir r1 r1/t to; echo 1 > r1/f; ln -s {target} to/now"),
+            json!({"volumes": ["v:/v"]}),
+        );
+        let keys = json!({
+            "depends_on": {"deploy": {"condition": "service_completed_successfully"}},
+            "volumes": [{"type": "volume", "source": "v", "target": "/site", "volume": {"subpath": "to/now"}}],
+            "tmpfs": "/site/t",
+            "read_only": true,
+        });
+        project(json!({"deploy": deploy, "web": service("cat /site/f; stat -fc %T /site/t | grep tmpfs; ! touch /x", keys)}), &[]).ends("", outcome, words);
+    }
+}
+
+#[test]
+fn no_link_leads_a_mount_to_stores_that_it_would_not_see() {
+    let scratch = project(json!({}), &[]);
+    scratch.write(
+        "map.c",
+        "#include <sys/mman.h>\nint main() { return mmap(0, 1, PROT_WRITE, MAP_SHARED, 0, 0) == MAP_FAILED; }",
+    );
+    scratch.shell("cc -static -o images/box/map map.c");
+    for (wait, words) in [(0, "web exited with 127"), (9, "deploy exited")] {
+        let script = format!("cd /v; mkdir r1; echo 1 > r1/f; ln -s r1 now; sleep {wait}; /map <> r1/f; sleep 1d");
+        let deploy = service(&script, json!({"volumes": ["v:/v"], "healthcheck": {"test": "true", "interval": "5s"}}));
+        let keys = json!({
+            "depends_on": {"deploy": {"condition": "service_healthy"}},
+            "volumes": [{"type": "volume", "source": "v", "target": "/site", "volume": {"subpath": "now"}}],
+        });
+        let services = json!({"deploy": deploy, "web": service("sleep 1d", keys)});
+        scratch.compose(json!({"services": services, "volumes": {"v": null}})).ends("", "fail", words);
+        assert!(scratch.report("e").to_string().contains("a writable shared mapping"));
+    }
+}
+
 #[test]
 fn an_image_cannot_turn_assertions_off() {
     let line = r#"{"antithesis_assert": {"assert_type": "always", "message": "m", "hit": true, "must_hit": true, "condition": false}}"#;

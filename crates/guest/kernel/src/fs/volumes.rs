@@ -84,15 +84,26 @@ fn mounted(nth: usize) -> Option<Rc<Mount>> {
 }
 
 /// Mounts those that are not there. It waits for the members that it shares volumes with.
-pub fn mount_volumes() -> core::result::Result<(), String> {
-    for (nth, wanted) in machine::boot().service.mounts.iter().enumerate().filter(|(nth, _)| mounted(*nth).is_none()) {
+///
+/// A dependency may yet make a part of a shared volume or point a link elsewhere, so before the start such a mount is
+/// put off, with those in it. It says whether any was.
+pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
+    let (boot, mut put_off) = (machine::boot(), Vec::<String>::new());
+    for (nth, wanted) in boot.service.mounts.iter().enumerate().filter(|(nth, _)| mounted(*nth).is_none()) {
+        let is_unready = |it: service::Sharing| vfs::shared::has_plain_part(it.volume, &wanted.subpath) == Ok(false);
+        if put_off.iter().any(|outer| wanted.path.starts_with(outer))
+            || !has_started && wanted.shared.is_some_and(is_unready)
+        {
+            put_off.push(format!("{}/", wanted.path));
+            continue;
+        }
         let mount = mount(wanted).map_err(|error| format!("cannot mount {}: {error:?}", wanted.path))?;
         MOUNTED.borrow_mut().insert(nth, Rc::downgrade(&mount));
     }
-    if machine::boot().service.read_only {
+    if boot.service.read_only && put_off.is_empty() {
         root().mount.forbid_writes();
     }
-    Ok(())
+    Ok(!put_off.is_empty())
 }
 
 /// Gives a container a new `/dev`, and takes away each tmpfs with what is mounted in it, for [`mount_volumes`] to renew.

@@ -92,6 +92,10 @@ fn launch(run: u64) {
         }
     });
     let (command, outputs) = (power::boot().command.clone(), [Stream::Stdout, Stream::Stderr].map(console::open));
+    if power::boot().service.is_container {
+        // Docker numbers each start afresh, so a stale pid file names the command itself.
+        crate::ns::initial().pid.give_again(FIRST_PROCESS.get());
+    }
     FIRST_PROCESS.set(process::launch(Launch {
         stdin,
         prelude: wait_out_skew,
@@ -127,7 +131,7 @@ pub(super) fn crash(relaunch: bool) {
     process::kill_all();
     if relaunch {
         sched::spawn(TaskKind::Service, move || {
-            dying.iter().for_each(|process| process.wait_for_end());
+            dying.into_iter().for_each(|process| process.wait_for_end());
             if RUN.get() == run && !shutdown::has_begun() {
                 start();
             }
@@ -136,6 +140,7 @@ pub(super) fn crash(relaunch: bool) {
 }
 
 pub(super) fn power_off() {
+    FIRST_PROCESS.take();
     next_run();
 }
 

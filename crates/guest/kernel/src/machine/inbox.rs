@@ -221,7 +221,13 @@ fn obey(message: ToGuest) {
         }
         ToGuest::DiskFault(fault) => requests::set_fault(fault),
         ToGuest::Wipe => super::power::wipe(),
-        ToGuest::Corrupt { path, damage, entropy } => outbox::send(&FromGuest::Found(corrupt(path, damage, entropy))),
+        ToGuest::Corrupt { path, damage, entropy } => {
+            let has_spared = corrupt(path, damage, entropy);
+            outbox::send(&FromGuest::Found(has_spared.map(drop)));
+            if has_spared == Ok(true) {
+                outbox::send(&FromGuest::Found(Err("files of a shared volume")));
+            }
+        }
         ToGuest::Packet { .. } => unreachable!("packets have a queue of their own"),
         ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),
         ToGuest::Branched { entropy, name } => {

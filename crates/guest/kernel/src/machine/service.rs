@@ -29,6 +29,8 @@ static DEFERRED: Global<RefCell<Option<Deferred>>> = Global::new(RefCell::new(No
 static TESTS: Global<RefCell<BTreeMap<u32, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
 /// Whether the command has been started in this boot.
 static HAS_STARTED: Global<Cell<bool>> = Global::new(Cell::new(false));
+/// Whether some mounts wait for that.
+static LACKS_MOUNTS: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether the command's health checks have yet to decide.
 static AWAITS_HEALTH: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether this boot's have been set.
@@ -57,18 +59,32 @@ pub(super) fn prepare_start() {
         HAS_SYSCTLS.set(false);
         fs::empty_memory_mounts();
         mount_volumes();
+    } else if LACKS_MOUNTS.get() {
+        mount_volumes();
+    }
+}
+
+/// The start may come while it waits for a lease.
+fn mount_what_is_due() -> core::result::Result<bool, String> {
+    match fs::mount_volumes(HAS_STARTED.get()) {
+        Ok(true) if HAS_STARTED.get() => fs::mount_volumes(true),
+        lacks_mounts => lacks_mounts,
     }
 }
 
 fn mount_volumes() {
+    LACKS_MOUNTS.set(false);
     let boot = power::boot();
     let has_mounts = !boot.service.mounts.is_empty() || boot.service.read_only;
     DEFERRED.replace(has_mounts.then(Vec::new));
     let lasts = move || power::is_on() && Rc::ptr_eq(&boot, &power::boot());
     if has_mounts {
-        sched::spawn(TaskKind::Service, move || match lasts().then(fs::mount_volumes).filter(|_| lasts()) {
+        sched::spawn(TaskKind::Service, move || match lasts().then(mount_what_is_due).filter(|_| lasts()) {
             None => {}
-            Some(Ok(())) => DEFERRED.take().into_iter().flatten().for_each(|step| step()),
+            Some(Ok(lacks_mounts)) => {
+                LACKS_MOUNTS.set(lacks_mounts);
+                DEFERRED.take().into_iter().flatten().for_each(|step| step());
+            }
             Some(Err(why)) => command::refuse(&why),
         });
     }

@@ -48,6 +48,14 @@ impl PidNamespace {
         self.last_number.get().max(self.resume_after.get())
     }
 
+    /// Makes a number the next, if it is free. The rest go on as they would have.
+    pub fn give_again(&self, number: u32) {
+        if number > INIT_PID && !self.taken.borrow().contains_key(&number) {
+            self.resume_after.set(self.last_number());
+            self.last_number.set(number - 1);
+        }
+    }
+
     pub(super) fn new_child(self: &Rc<Self>) -> Result<Rc<Self>> {
         let child = Self { parent: Some(self.clone()), level: self.level + 1, ..Self::default() };
         if child.level > MAX_LEVEL { Err(Errno::ENOSPC) } else { Ok(Rc::new(child)) }

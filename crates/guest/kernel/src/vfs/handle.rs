@@ -71,9 +71,13 @@ pub fn await_faulty_disk(open: &OpenFile, offset: Option<u64>, len: usize) -> Re
     if machine::are_reads_sound() {
         return Ok(());
     }
-    let Some(handle) = open.downcast::<Handle>().filter(|it| it.inode().volume.is_disk()) else { return Ok(()) };
+    let Some(handle) = open.downcast::<Handle>() else { return Ok(()) };
     let start = offset.unwrap_or(handle.position.get());
     let file = handle.inode().regular().filter(|file| start < file.size() && len > 0);
+    if file.is_some() && handle.inode().volume.is_shared() {
+        machine::note_shared_use(lockstep_device::DiskRequest::Read);
+    }
+    let file = file.filter(|_| handle.inode().volume.is_disk());
     file.map_or(Ok(()), |file| file.fetch(&(start..start.saturating_add(len as u64).min(file.size()))))
 }
 
@@ -95,7 +99,7 @@ impl Handle {
     /// Waits for the disk, after which a range of the file outlasts a power loss.
     pub fn flush(&self, range: &Range<u64>, metadata: Metadata) -> Result<()> {
         if self.inode().volume.is_shared() {
-            shared::note_flush(self.inode());
+            shared::note_flush(self.inode(), range);
         }
         if !self.inode().volume.is_disk() {
             return Ok(());
@@ -185,7 +189,9 @@ impl Handle {
         if offset.is_none() {
             self.position.set(start + written as u64);
         }
-        if self.inode().volume.is_shared() {
+        if self.inode().volume.is_shared() && open.has_flag(O_DSYNC) {
+            shared::note_durable_write();
+        } else if self.inode().volume.is_shared() {
             shared::note_write(self.inode());
         }
         note_modified(path);

@@ -19,6 +19,7 @@ use crate::{
 };
 use core::ops::Range;
 use linux_raw_sys::general::*;
+use lockstep_device::DiskRequest;
 
 pub const CALLS: &[Call] = calls![
     __NR_truncate => truncate,
@@ -93,7 +94,11 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     if !keep_size && range.end > file.size() {
         size_limit(range.end)?;
     }
+    let bytes_before = file.occupied_bytes();
     change(file, inode, range, keep_size)?;
+    if inode.volume.is_shared() && file.occupied_bytes() > bytes_before {
+        machine::note_shared_use(DiskRequest::Room);
+    }
     note_modified(&target);
     Ok(())
 }
@@ -129,7 +134,11 @@ fn with_cached<T>(open: &Rc<OpenFile>, work: impl FnOnce(&crate::vfs::tree::Regu
 }
 
 /// The pages around one that need nothing from the disk. If that one does, they are none.
+/// No touch of a shared volume's pages is seen, so to map them counts as a read.
 pub fn cached_around(open: &Rc<OpenFile>, page: u64) -> Range<u64> {
+    if location_of(open).as_last_seen().inode().volume.is_shared() {
+        machine::note_shared_use(DiskRequest::Read);
+    }
     with_cached(open, |file| file.cached_around(page)).unwrap_or(0..u64::MAX)
 }
 

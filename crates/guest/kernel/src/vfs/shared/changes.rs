@@ -1,6 +1,6 @@
 //! What the holder of a volume has changed. Names are sent in the order of their changes, and contents as they then are.
 
-use super::{Id, Replica, lease::Message, pieces};
+use super::{Id, Replica, lease::Message, mapped::Liberty, pieces};
 use crate::{
     machine,
     prelude::*,
@@ -42,6 +42,7 @@ pub(super) enum Change<'a> {
     /// All that the sender has on it, or waits for.
     Locks(Id, Vec<Claim>),
     Uses(Id, super::Uses),
+    Liberty(Liberty),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,6 +110,9 @@ impl Replica {
             [(last, Some(inode))] => {
                 let (entry, known) = (entry(last)?, self.id(inode));
                 let id = known.unwrap_or((machine::boot().index, inode.number));
+                if inode.is_directory() && crate::process::try_current().is_some() {
+                    machine::note_shared_use(lockstep_device::DiskRequest::Room);
+                }
                 if known.is_none() {
                     self.known.borrow_mut().add(id, inode);
                     // It may have been written, locked or run before it had a name.
@@ -123,6 +127,15 @@ impl Replica {
         self.unsent.borrow_mut().in_order.extend([change].into_iter().chain(locks));
         super::unflushed::note_name();
         Some(())
+    }
+
+    /// Says whether the volume has it now. It must be this member's turn.
+    pub(super) fn take_liberty(&self, liberty: Liberty) -> bool {
+        if self.liberty.get().is_none() {
+            self.liberty.set(Some(liberty));
+            self.unsent.borrow_mut().in_order.push(Change::Liberty(liberty));
+        }
+        self.liberty.get() == Some(liberty)
     }
 
     pub(super) fn send_changes(&self) {

@@ -13,6 +13,13 @@ use crate::{
     },
 };
 
+/// No member knows what another reaches through a link, so a volume allows only whichever of these comes first.
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(super) enum Liberty {
+    Stores,
+    MountsThroughLinks,
+}
+
 #[derive(Default)]
 pub(super) struct Mapped {
     /// The files whose other copies lack stores, by their numbers.
@@ -62,6 +69,7 @@ pub fn allow_stores(entry: &Rc<Dentry>) -> Result<()> {
         || entry.layers().is_some()
         || replica.do_others_mount(|part| is_within(&path, part))
         || mapped.moved.iter().filter_map(Weak::upgrade).any(|moved| entry.is_within(&moved))
+        || !replica.take_liberty(Liberty::Stores)
     {
         return Err(machine::unsupported("a writable shared mapping of a file on a shared volume", Errno::ENODEV));
     }

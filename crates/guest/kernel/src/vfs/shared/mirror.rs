@@ -61,6 +61,7 @@ impl Replica {
                     .or_else(other)
                     .inspect(|it| inotify::event(it, mask));
             }
+            Change::Liberty(liberty) => self.liberty.set(Some(liberty)),
             Change::Uses(id, uses) => _ = self.record_uses(id, from, uses),
             Change::Cut(id, _) | Change::Write(id, ..) | Change::Status { id, .. } | Change::Locks(id, _) => {
                 // One that has no name is here only while a program has it open.

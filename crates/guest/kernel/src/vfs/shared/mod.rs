@@ -18,15 +18,15 @@ pub use filling::offer;
 pub use guard::Guarded;
 pub use lease::{hear, settle_all};
 pub use mapped::{allow_stores, prepare_link, prepare_move};
-pub use unflushed::{has_changed_any, note_flush, note_write, take_unflushed};
+pub use unflushed::{has_changed_any, note_durable_write, note_flush, note_write, take_unflushed};
 pub use uses::{Uses, note_uses};
 
 use super::{
-    Dentry, FileSystem, Options, Settings, Storage, Volume,
+    Credentials, Dentry, FileSystem, Mount, Options, Settings, Storage, Volume, Walk,
     tree::{Attributes, Body, Directory, Inode, Quota, Regular},
 };
 use crate::{machine, prelude::*};
-use linux_raw_sys::general::EXT4_SUPER_MAGIC;
+use linux_raw_sys::general::{EXT4_SUPER_MAGIC, RESOLVE_BENEATH};
 
 static SHARED: FileSystem =
     FileSystem { name: "ext4", magic: EXT4_SUPER_MAGIC, storage: Storage::Shared, mount: |_| Err(Errno::ENODEV) };
@@ -48,6 +48,7 @@ struct Replica {
     uses: RefCell<uses::Told>,
     filling: filling::Filling,
     mapped: RefCell<mapped::Mapped>,
+    liberty: Cell<Option<mapped::Liberty>>,
     /// The changes that are being made are another member's.
     is_mirroring: Cell<bool>,
 }
@@ -105,6 +106,7 @@ impl Replica {
                 uses: RefCell::default(),
                 filling: filling::Filling::default(),
                 mapped: RefCell::default(),
+                liberty: Cell::new(None),
                 is_mirroring: false.into(),
             })
         };
@@ -128,6 +130,20 @@ impl Replica {
 
     fn inode(&self, id: Id) -> Option<Rc<Inode>> {
         self.known.borrow().inodes.get(&id)?.upgrade()
+    }
+
+    /// Where an entry on the way to a mounted part leads. As in Docker, a link must stay within the volume.
+    fn follow(&self, folder: Rc<Dentry>, entry: Rc<Dentry>) -> Result<Rc<Dentry>> {
+        if !matches!(entry.inode().body, Body::Symlink(_)) {
+            return Ok(entry);
+        } else if machine::is_on() && !self.take_liberty(mapped::Liberty::MountsThroughLinks) {
+            let what = "a link in the `subpath` of a shared volume that has had a writable shared mapping";
+            return Err(machine::unsupported(what, Errno::ELOOP));
+        }
+        let root = Mount::internal().root().with(self.root.clone());
+        let mut walk = Walk::new(root.clone(), Credentials::KERNEL);
+        walk.limit(RESOLVE_BENEATH, &root);
+        Ok(walk.follow(&root.with(folder), root.with(entry))?.dentry)
     }
 }
 
@@ -155,8 +171,20 @@ pub fn open(number: u32, subpath: &str) -> Result<Rc<Dentry>> {
     subpath.split('/').filter(|name| !name.is_empty()).try_fold(replica.root.clone(), |folder, name| {
         let attributes = replica.root.inode().attributes();
         let make = || create(&folder, name.as_bytes(), attributes, Body::Directory(Directory::empty()));
-        folder.child(name.as_bytes())?.map_or_else(|| machine::is_on().then(make).ok_or(Errno::EIO)?, Ok)
+        let entry =
+            folder.child(name.as_bytes())?.map_or_else(|| machine::is_on().then(make).ok_or(Errno::EIO)?, Ok)?;
+        replica.follow(folder, entry)
     })
+}
+
+/// Whether a part is there, with no link on the way to it.
+pub fn has_plain_part(number: u32, subpath: &str) -> Result<bool> {
+    let replica = Replica::numbered(number);
+    let step = |folder: Rc<Dentry>, name: &str| {
+        folder.child(name.as_bytes()).ok()?.filter(|entry| !matches!(entry.inode().body, Body::Symlink(_)))
+    };
+    let mut names = subpath.split('/').filter(|name| !name.is_empty());
+    replica.acquire().map(|()| names.try_fold(replica.root.clone(), step).is_some())
 }
 
 /// Gives an inode a name that is free, with no other checks.

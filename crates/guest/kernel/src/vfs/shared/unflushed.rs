@@ -4,9 +4,11 @@
 use super::mapped::is_mapped;
 use crate::{
     machine,
+    mm::pages_around,
     prelude::*,
     vfs::tree::{Inode, disk_clock, durability},
 };
+use core::ops::Range;
 use lockstep_device::{DiskRequest, NEVER};
 
 /// By their addresses, each with the time by which it would be durable. One that is mapped may be stored to at any time.
@@ -39,9 +41,14 @@ pub(super) fn note_mapping(inode: &Rc<Inode>) {
     note_risk(inode, NEVER);
 }
 
-fn note_risk(inode: &Rc<Inode>, durable_ns: u64) {
+/// A write that leaves nothing at risk by itself.
+pub fn note_durable_write() {
     machine::note_shared_use(DiskRequest::Change);
     note_change();
+}
+
+fn note_risk(inode: &Rc<Inode>, durable_ns: u64) {
+    note_durable_write();
     let (files, entry) = (&mut *FILES.borrow_mut(), (Rc::downgrade(inode), durable_ns));
     if files.insert(Rc::as_ptr(inode).addr(), entry).is_none() && files.len().is_power_of_two() {
         files.retain(|_, file| is_at_risk(file));
@@ -59,10 +66,11 @@ pub(super) fn note_name() {
     NAMES_NS.set(disk_clock::now_ns() + durability::NAMES_EXPIRE_NS);
 }
 
-/// As on ext4, it makes all names durable too.
-pub fn note_flush(inode: &Rc<Inode>) {
+/// As on ext4, it makes all names durable too. A file stays at risk unless the range has all its pages.
+pub fn note_flush(inode: &Rc<Inode>, range: &Range<u64>) {
     machine::note_shared_use(DiskRequest::Flush);
-    if !is_mapped(inode) {
+    let pages = pages_around(range);
+    if !is_mapped(inode) && pages.start == 0 && inode.regular().is_none_or(|file| file.size() <= pages.end) {
         FILES.borrow_mut().remove(&Rc::as_ptr(inode).addr());
     }
     NAMES_NS.set(0);

@@ -78,12 +78,15 @@ fn pick<T>(items: &[T], mut place: u64, length: impl Fn(&T) -> u64) -> (&T, u64)
 }
 
 /// Damages the files at or under a path, and names the places in a notice. The error says why there was nothing to damage.
-pub fn corrupt(path: &str, damage: Damage, seed: [u8; 32]) -> core::result::Result<(), &'static str> {
+/// Otherwise it says whether it had to spare data on a shared volume.
+pub fn corrupt(path: &str, damage: Damage, seed: [u8; 32]) -> core::result::Result<bool, &'static str> {
     durability::catch_up();
     let mut found = follow::matching(&[path.into(), format!("{path}/**")]).ok_or("too many files have that path")?;
     if found.is_empty() {
         return Err("no file had that path");
     }
+    let has_spared =
+        found.iter().any(|(_, inode)| inode.volume.is_shared() && inode.regular().is_some_and(|file| file.size() > 0));
     found.retain(|(_, inode)| inode.volume.is_disk());
     if found.is_empty() {
         return Err("the files with that path were in memory or on a shared volume, and not on the disk");
@@ -123,5 +126,5 @@ pub fn corrupt(path: &str, damage: Damage, seed: [u8; 32]) -> core::result::Resu
         places.push(format!("and {more} more"));
     }
     machine::notice(&format!("`corrupt` {verb} {}", places.join(", ")));
-    Ok(())
+    Ok(has_spared)
 }

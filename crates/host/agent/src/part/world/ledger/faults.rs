@@ -189,6 +189,7 @@ impl World {
 
     /// A member's kernel says what the fault that is being carried out has found.
     pub fn hear_found(&mut self, slot: usize, found: Result<(), &str>) {
+        let of_format = self.waiver_of_format();
         let (Ledger { entries, is_last_open, .. }, member) = (&mut self.ledger, self.members[slot].record.index);
         let Some(entry) = entries.last_mut().filter(|it| *is_last_open && it.fault.action.member() == Some(member))
         else {
@@ -199,6 +200,11 @@ impl World {
             (Ok(()), _) => entry.meet(|need| need == Need::Answer, fault.at_ns),
             (Err(_), Action::Kill { .. } | Action::Restart { .. }) => entry.spare("what was not flushed to"),
             (Err(_), Action::Wipe(_)) => entry.spare("what was written to"),
+            (Err(_), Action::Corrupt(_)) if !entry.is_untouched() => {
+                if of_format.is_none() {
+                    entry.spare("the files of");
+                }
+            }
             (Err(why), action) => {
                 entry.do_nothing(why);
                 if matches!(action, Action::Crash { .. }) {
