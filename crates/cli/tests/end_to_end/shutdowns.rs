@@ -130,6 +130,27 @@ fn a_member_goes_down_cleanly_when_a_command_asks_its_init() {
 }
 
 #[test]
+fn a_faults_grace_binds_a_shutdown_that_a_program_began() {
+    let script =
+        "trap '' TERM; echo boot $(date +%s); mkdir /booted && busybox poweroff && sleep 15 && echo alive; sleep 1h";
+    for (fault, later) in [("shutdown = 'db'\ngrace = '1s'", ""), ("reboot = 'db'\ngrace = '1s'", "boot 6\n")] {
+        let db = member("db", &["sh", "-c", script]);
+        let scratch = Scratch::new();
+        scratch.run(&format!("{FREE}{}{db}{}", judge(200), faults(&[(5, fault)])), &[]).exits(0);
+        assert_eq!(scratch.stdout("episode", "db"), format!("boot 0\n{later}"), "{fault}");
+    }
+}
+
+#[test]
+fn the_command_that_asks_for_a_reboot_can_succeed() {
+    let script = "trap : TERM; mkdir /booted || exec sleep 1h; busybox reboot; echo $?";
+    let scratch = Scratch::new();
+    scratch.run(&format!("{FREE}{}{}", judge(20), member("db", &["sh", "-c", script])), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "db"), "0\n");
+    assert!(scratch.read("out/episode/db.stderr").contains("File exists"), "it has booted again");
+}
+
+#[test]
 fn a_fork_or_a_fault_may_come_before_the_news_of_a_reset() {
     let db = member("db", &["sh", "-c", "echo boot; mkdir /booted && sync && sleep 5 && busybox reboot -nf; sleep 1h"]);
     let start = format!("{FREE}latency = '10ms'\n{}{db}", judge(9));

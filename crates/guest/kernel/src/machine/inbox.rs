@@ -213,7 +213,7 @@ fn obey(message: ToGuest) {
         ToGuest::KillTests => super::service::kill_tests(),
         ToGuest::Relayed { volume, from, bytes } => crate::vfs::shared::hear(volume, from, bytes),
         ToGuest::Signal { process, signal } => super::signal_faults::send(process, signal.into()),
-        ToGuest::ShutDown { grace_ns } => super::shutdown::begin(grace_ns, false),
+        ToGuest::ShutDown { grace_ns } => super::shutdown::order(grace_ns),
         ToGuest::ChangeDate { step_ns, drift } => time::change_date(step_ns, drift),
         ToGuest::Throttle { percent } => {
             super::signal_faults::count_time();

@@ -1,24 +1,13 @@
 //! What programs ask of process 1, which is the kernel itself.
 
-use super::{command, notice, power, shutdown, unsupported};
+use super::{command, power, shutdown, unsupported};
 use crate::{
     fs,
     prelude::*,
     process::Process,
-    time::SECOND_NS,
     vfs::{generated::Text, tree::Body},
 };
 use linux_raw_sys::general::{CAP_KILL, S_IFREG, SIGTERM, SIGUSR1, SIGUSR2};
-
-/// As long as systemd waits for a service to stop.
-const GRACE_NS: u64 = 90 * SECOND_NS;
-
-fn go_down(reboots: bool) {
-    if !shutdown::has_begun() {
-        notice(if reboots { "a program asked it to reboot" } else { "a program asked it to shut down" });
-        shutdown::begin(GRACE_NS, reboots);
-    }
-}
 
 /// Who gets its signals in its place. A container's init passes them on to the command.
 pub fn heir_of_init() -> Option<Rc<Process>> {
@@ -38,7 +27,7 @@ pub fn signal_init(sender: &Thread, signal: u32) -> Result<()> {
     let words = fs::memory_of(sender, |program| &program.args);
     let mut names = words.split(|byte| *byte == 0).filter_map(|word| word.rsplit(|byte| *byte == b'/').next());
     if names.find(|name| !name.starts_with(b"busybox")) == Some(command) {
-        go_down(signal == SIGTERM);
+        shutdown::ask(signal == SIGTERM);
     }
     Ok(())
 }
@@ -50,7 +39,7 @@ pub fn init_requests() -> Option<(u32, Body)> {
     let file = Text::new(|| Ok(Vec::new())).streamed_to(|from| {
         let request = from.read_vec(PAGE)?;
         match <[u32; 3]>::read_from_prefix(&request).map(|(words, _)| (words, char::from_u32(words[2]))) {
-            Ok(([MAGIC, CHANGE_LEVEL, _], Some(level @ ('0' | '6')))) => go_down(level == '6'),
+            Ok(([MAGIC, CHANGE_LEVEL, _], Some(level @ ('0' | '6')))) => shutdown::ask(level == '6'),
             _ => return Err(unsupported("this request to init", Errno::EINVAL)),
         }
         Ok(request.len())

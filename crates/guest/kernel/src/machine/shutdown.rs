@@ -2,7 +2,7 @@
 
 use super::{command, inbox, notice, outbox, power, requests, unsupported};
 use crate::{
-    net,
+    entropy, net,
     prelude::*,
     process::{self, Process, Status},
     sched::{self, NEVER, TaskKind, clock},
@@ -20,10 +20,16 @@ pub const CALLS: &[Call] = calls![__NR_reboot => reboot];
 
 /// A real machine takes a while to go off, and what its programs sent last gets out meanwhile.
 const SENDING_NS: u64 = 5 * SECOND_NS;
+/// As long as systemd waits for a service to stop.
+const OWN_GRACE_NS: u64 = 90 * SECOND_NS;
+/// An init takes up to this long to act on a request, so the command that asked has mostly ended by then.
+const HEEDING_NS: u64 = SECOND_NS / 50;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Running,
+    /// A program has asked for a shutdown, and no fault has.
+    Asked,
     ShuttingDown,
     Off,
 }
@@ -39,39 +45,72 @@ pub(super) fn has_begun() -> bool {
     STAGE.get() != Stage::Running
 }
 
-/// Does as the last stage of an init system's shutdown does. If a fault asks for one too, that decides whether it `reboots`.
-pub(super) fn begin(grace_ns: u64, reboots: bool) {
+/// A fault's shutdown. Its grace also binds one that a program has begun.
+pub(super) fn order(grace_ns: u64) {
+    let deadline_ns = deadline_after(grace_ns);
+    match STAGE.get() {
+        Stage::Running => {
+            STAGE.set(Stage::ShuttingDown);
+            terminate_all();
+            sched::spawn(TaskKind::Service, move || finish(deadline_ns, false));
+        }
+        Stage::Asked => {
+            STAGE.set(Stage::ShuttingDown);
+            sched::spawn(TaskKind::Service, move || end_all_by(deadline_ns));
+        }
+        Stage::ShuttingDown | Stage::Off => {}
+    }
+}
+
+/// A program's shutdown. If a fault orders one too, that decides whether it `reboots`.
+pub(super) fn ask(reboots: bool) {
     if has_begun() {
         return;
     }
-    STAGE.set(Stage::ShuttingDown);
+    notice(if reboots { "a program asked it to reboot" } else { "a program asked it to shut down" });
+    STAGE.set(Stage::Asked);
+    let heeded_ns = deadline_after(entropy::below(HEEDING_NS));
+    sched::spawn(TaskKind::Service, move || {
+        if requests::sleep_until(heeded_ns).is_ok() {
+            terminate_all();
+            finish(deadline_after(OWN_GRACE_NS), reboots);
+        }
+    });
+}
+
+fn terminate_all() {
     for (process, signal) in process::all().iter().flat_map(|process| [(process, SIGTERM), (process, SIGCONT)]) {
         let mut info = Info::of_kernel(signal);
         info.code = SI_USER as i32;
         // Only a real-time signal can be refused.
         let _ = signal::send(process, None, info);
     }
-    let deadline_ns = deadline_after(grace_ns);
-    sched::spawn(TaskKind::Service, move || {
-        if let Some(left) = first_left_at(deadline_ns).filter(|_| power::is_on()) {
-            let name = left.leader().map(|leader| String::from_utf8_lossy(&leader.name()).into_owned());
-            notice(&format!("its shutdown killed `{}`, which had outlasted the `grace`", name.unwrap_or_default()));
-            command::crash(false);
-            first_left_at(NEVER);
-        }
-        if power::is_on() {
-            outbox::send(&FromGuest::Stopped { at_ns: clock::now() });
-        }
-        // What the disk refuses is lost, as after a failed `sync`.
-        let _ = durability::flush_all();
-        let last_ns = deadline_after(SENDING_NS);
-        while net::is_sending()
-            && clock::now() < last_ns
-            && requests::sleep_until(deadline_after(SENDING_NS / 100)).is_ok()
-        {}
-        super::channel::relay::await_all_sent(last_ns);
-        go_off(reboots);
-    });
+}
+
+/// Waits until every process has ended, and kills those that outlast the deadline.
+fn end_all_by(deadline_ns: u64) {
+    if let Some(left) = first_left_at(deadline_ns).filter(|_| power::is_on()) {
+        let name = left.leader().map(|leader| String::from_utf8_lossy(&leader.name()).into_owned());
+        notice(&format!("its shutdown killed `{}`, which had outlasted the `grace`", name.unwrap_or_default()));
+        command::crash(false);
+        first_left_at(NEVER);
+    }
+}
+
+/// Does as the last stage of an init system's shutdown does.
+fn finish(deadline_ns: u64, reboots: bool) {
+    end_all_by(deadline_ns);
+    if power::is_on() {
+        outbox::send(&FromGuest::Stopped { at_ns: clock::now() });
+    }
+    // What the disk refuses is lost, as after a failed `sync`.
+    let _ = durability::flush_all();
+    let last_ns = deadline_after(SENDING_NS);
+    while net::is_sending() && clock::now() < last_ns && requests::sleep_until(deadline_after(SENDING_NS / 100)).is_ok()
+    {
+    }
+    super::channel::relay::await_all_sent(last_ns);
+    go_off(reboots);
 }
 
 /// Waits until every process has ended, or gives one that has not by the deadline.
