@@ -105,11 +105,20 @@ pub fn populated(mut range: Range<usize>) -> Option<Vec<Range<usize>>> {
 
 /// All its private memory, by a count that the host keeps to within a few pages for each core.
 pub fn private_bytes() -> usize {
+    let [resident, backed] = counted_bytes();
+    resident.saturating_sub(backed)
+}
+
+/// All that it has of files and shared memory, by the same count.
+pub fn backed_bytes() -> usize {
+    counted_bytes()[1]
+}
+
+fn counted_bytes() -> [usize; 2] {
     let mut text = [0; 128];
     let len = pread(usage_files()[1], &mut text[..], 0).unwrap_or_else(|error| failed(error));
     let figure = |nth| str::from_utf8(&text[..len]).ok()?.split(' ').nth(nth)?.parse::<usize>().ok();
-    let (resident, backed) = figure(1).zip(figure(2)).unwrap_or_else(|| failed(HostError::IO));
-    resident.saturating_sub(backed) * PAGE
+    [1, 2].map(|nth| figure(nth).unwrap_or_else(|| failed(HostError::IO)) * PAGE)
 }
 
 /// A count that rises with each private page that it gains or copies. A copy of a process counts anew, so it has none

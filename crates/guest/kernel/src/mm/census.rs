@@ -8,7 +8,7 @@
 //! list and the faults since give a bound, which will do while it is near. A figure that is only shown can go by the host's total instead.
 
 use super::protection::{Access, allow_only};
-use super::{AddressSpace, Backing, Region, window::SharedMemory};
+use super::{AddressSpace, Backing, Region, file_pages::HostCounts, window::SharedMemory};
 use crate::{prelude::*, user::Sink};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_READ, PROT_WRITE};
@@ -34,7 +34,7 @@ const UNLISTED: usize = GUEST_END;
 const LONGEST_UNASKED_BYTES: usize = 32 << 20;
 
 /// Linux's `fault_around_bytes`.
-const BLOCK_BYTES: usize = 64 << 10;
+pub(super) const BLOCK_BYTES: usize = 64 << 10;
 
 static ERAS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
@@ -77,9 +77,9 @@ pub(super) struct Census {
     unnamed: RefCell<RangeSet<usize>>,
     /// The pages of shared memory that it has been seen to use.
     used: RefCell<RangeSet<usize>>,
-    /// The [pages of files](super::file_pages) that it has been seen to use, and the host's count of faults at the last look.
+    /// The [pages of files](super::file_pages) that it has been seen to use, and the host's counts at the last look.
     pub of_files: RefCell<RangeSet<usize>>,
-    pub faults_at_loads: Cell<Option<usize>>,
+    pub counts_at_loads: Cell<Option<HostCounts>>,
     era: Cell<u64>,
     /// The host's count of faults at the last listing.
     faults: Cell<Option<usize>>,
@@ -132,7 +132,7 @@ impl Default for Census {
             unnamed: RefCell::default(),
             used: RefCell::default(),
             of_files: RefCell::default(),
-            faults_at_loads: Cell::new(None),
+            counts_at_loads: Cell::new(None),
             era: Cell::new(new_era()),
             faults: Cell::new(None),
             gained: Cell::new(None),
@@ -165,7 +165,7 @@ impl Census {
 
     /// Call it when the space may have another host process.
     pub fn forget_count(&self) {
-        self.faults_at_loads.set(None);
+        self.counts_at_loads.set(None);
         self.faults.set(None);
     }
 
@@ -449,7 +449,7 @@ impl AddressSpace {
         }
         let gained = self.census.gained.get();
         if !gained.is_some_and(|it| it.has_loads) {
-            self.list_loads();
+            self.list_loads(Precision::Estimate);
             self.census.gained.set(gained.map(|it| Gained { has_loads: true, ..it }).filter(|_| !self.is_entered()));
         }
         let used_in = |region: &Region| {
@@ -479,7 +479,7 @@ impl AddressSpace {
         self.visit(|| {
             census.refresh(Precision::Exact);
             self.list_shared();
-            self.list_loads();
+            self.list_loads(Precision::Exact);
         });
         census.is_surveyed.set(!self.is_entered());
     }

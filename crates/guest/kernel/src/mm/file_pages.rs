@@ -3,12 +3,47 @@
 //! The kernel hears of each first store. Only the host knows of loads, and it maps the pages around one by what its own cache holds.
 //! So those count only where the host may show, which is when computing is charged.
 
-use super::{AddressSpace, Precision, Region, census::parts_to_list};
+use super::{
+    AddressSpace, Precision, Region,
+    census::{BLOCK_BYTES, parts_to_list},
+};
 use crate::vfs::{self, Storage};
-use lockstep_platform::pages::{self, State};
+use lockstep_platform::{
+    layout::GUEST_END,
+    pages::{self, State},
+};
 
 /// A process that maps less, as a shell does, is not made to ask the sandbox for its page map just for this.
 const LEAST_ASKED_FOR_BYTES: usize = 4 << 20;
+
+/// A shorter list is quickly made anew, and the lag of the host's count would be much of it.
+const LEAST_KEPT_BYTES: usize = 32 << 20;
+/// An old list will do while the host's count has strayed from it by at most one part in this many.
+const STRAY_PARTS: usize = 256;
+/// A loss can hide a gain from that count, so the faults since must not be able to add more than one part in this many.
+const HIDDEN_PARTS: usize = 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct HostCounts {
+    faults: usize,
+    /// What it counts beside the list. That is negative where it has forgotten pages.
+    other_bytes: isize,
+}
+
+impl HostCounts {
+    fn beside(listed_bytes: usize) -> Option<Self> {
+        Some(Self { faults: pages::faults()?, other_bytes: pages::backed_bytes() as isize - listed_bytes as isize })
+    }
+
+    /// Whether the list that was made at these counts is still near.
+    fn vouch_for(self, listed_bytes: usize) -> bool {
+        listed_bytes >= LEAST_KEPT_BYTES
+            && Self::beside(listed_bytes).is_some_and(|now| {
+                now.other_bytes.abs_diff(self.other_bytes) <= listed_bytes / STRAY_PARTS
+                    && now.faults.abs_diff(self.faults) * BLOCK_BYTES <= listed_bytes / HIDDEN_PARTS
+            })
+    }
+}
 
 pub(super) fn loads_count() -> bool {
     Precision::of_shown_figures() != Precision::Exact
@@ -28,18 +63,21 @@ impl Region {
 
 impl AddressSpace {
     /// Learns of the loads so far. The host forgets them at a fork of the member, and when a range is mapped anew.
-    pub(super) fn list_loads(&self) {
+    pub(super) fn list_loads(&self, precision: Precision) {
         if !loads_count() {
             return;
         }
+        let listed_bytes = || self.census.file_bytes_in(&(0..GUEST_END));
         self.visit(|| {
             let is_due = match pages::faults() {
                 None => self.regions.borrow().sum(Region::loadable_bytes) >= LEAST_ASKED_FOR_BYTES,
-                faults => faults != self.census.faults_at_loads.get(),
+                Some(faults) => !self.census.counts_at_loads.get().is_some_and(|then| {
+                    then.faults == faults || precision == Precision::Estimate && then.vouch_for(listed_bytes())
+                }),
             };
             if is_due {
                 self.regions_where(|it| it.loadable_bytes() > 0).iter().for_each(|it| self.list_loads_in(it));
-                self.census.faults_at_loads.set(pages::faults());
+                self.census.counts_at_loads.set(HostCounts::beside(listed_bytes()));
             }
         });
     }
