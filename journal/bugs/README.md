@@ -103,6 +103,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [closing-connections-stalls-a-cluster-with-many-folders](closing-connections-stalls-a-cluster-with-many-folders.md) | Closing forwarded connections stalls a cluster with many folders | mended |
 | [cluster-of-start-until-cannot-move](cluster-of-start-until-cannot-move.md) | A cluster of `start --until` could not move before that time | mended |
 | [cluster-that-moves-back-loses-its-files](cluster-that-moves-back-loses-its-files.md) | A cluster that moved back lost its files | mended |
+| [cluster-with-millions-of-warps-cannot-move](cluster-with-millions-of-warps-cannot-move.md) | A cluster with millions of warps could not move | mended |
 | [code-that-reads-itself-spoils-replay](code-that-reads-itself-spoils-replay.md) | Code that read itself saw a replay's patch | mended |
 | [collect-drops-kept-warp-logs](collect-drops-kept-warp-logs.md) | `collect` dropped warp logs that were asked for | mended |
 | [collect-drops-the-warp-logs-of-an-old-batch](collect-drops-the-warp-logs-of-an-old-batch.md) | `collect` dropped the warp logs of a batch that 82a61bc had run | mended |
@@ -134,7 +135,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [corrupt-makes-a-cached-read-wait](corrupt-makes-a-cached-read-wait.md) | After a `corrupt`, a cached read waited for a stalled disk | mended |
 | [corrupt-misses-the-volume-of-a-service-that-is-off](corrupt-misses-the-volume-of-a-service-that-is-off.md) | `corrupt` missed the volume of a service that was off | mended |
 | [corrupt-of-a-hidden-file-passes](corrupt-of-a-hidden-file-passes.md) | A `corrupt` passed that hit a file beneath a mount | mended |
-| [corrupt-pattern-spares-a-shared-volume-and-passes](corrupt-pattern-spares-a-shared-volume-and-passes.md) | A `corrupt` of own and shared files passes, though it spares the shared | open |
+| [corrupt-pattern-spares-a-shared-volume-and-passes](corrupt-pattern-spares-a-shared-volume-and-passes.md) | A `corrupt` of own and shared files passes, though it spares the shared | mended |
 | [cp-and-core-panic-on-a-name-that-is-not-utf-8](cp-and-core-panic-on-a-name-that-is-not-utf-8.md) | `cp` and `core` panicked on a name that is not UTF-8 | mended |
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
 | [cp-of-a-shared-volume-gives-the-images-old-files](cp-of-a-shared-volume-gives-the-images-old-files.md) | `cp` and `results` of a shared volume gave the image's old files | mended |
@@ -194,6 +195,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
 | [duration-flag-times-out-where-the-key-passes](duration-flag-times-out-where-the-key-passes.md) | `--duration` timed out where the key passed | mended |
 | [each-munmap-adds-up-all-mappings](each-munmap-adds-up-all-mappings.md) | Each `munmap` added up all of a process's mappings | mended |
+| [each-munmap-lists-every-mapped-file](each-munmap-lists-every-mapped-file.md) | Each `munmap` of a large file listed every mapped file | mended |
+| [each-reading-of-memory-lists-a-whole-mapped-database](each-reading-of-memory-lists-a-whole-mapped-database.md) | Each reading of memory listed a whole mapped database | mended |
 | [earlier-backup-changes-the-status-of-a-batchs-cluster](earlier-backup-changes-the-status-of-a-batchs-cluster.md) | An earlier backup changed the status of a batch's cluster | mended |
 | [earlier-backup-turns-a-pass-into-cluster-failed](earlier-backup-turns-a-pass-into-cluster-failed.md) | An earlier backup turned a pass into `cluster-failed` | mended |
 | [earlier-batches-come-from-no-boots](earlier-batches-come-from-no-boots.md) | An earlier release's batches came from 0 boots | mended |
@@ -204,6 +207,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [emptied-etcd-forgets-a-farm-with-another-under-its-prefix](emptied-etcd-forgets-a-farm-with-another-under-its-prefix.md) | An emptied etcd forgot a farm if another's prefix was under its own | mended |
 | [empty-etcd-before-late-mount-forgets-the-farm](empty-etcd-before-late-mount-forgets-the-farm.md) | An empty etcd and a late mount together forgot the farm | mended |
 | [empty-etcd-joins-the-leftover-log-of-an-empty-start](empty-etcd-joins-the-leftover-log-of-an-empty-start.md) | An empty etcd joined the leftover log of a start on empty stores | mended |
+| [empty-ports-in-an-override-make-a-server-a-job](empty-ports-in-an-override-make-a-server-a-job.md) | `ports: []` in an override made a server a job | mended |
 | [end-cuts-an-assertion-and-spoils-the-pass](end-cuts-an-assertion-and-spoils-the-pass.md) | The cluster's own stop cut an assertion, and spoiled the pass | mended |
 | [end-of-a-pipe-waits-for-a-nicer-reader](end-of-a-pipe-waits-for-a-nicer-reader.md) | A pipe's end waited for a nicer reader | mended |
 | [ended-charge-passes-as-busy](ended-charge-passes-as-busy.md) | Idle time after a fault passed as busy, with no warp on record | mended |
@@ -252,7 +256,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-read-opens-a-prot-none-mapping](failed-read-opens-a-prot-none-mapping.md) | A failed read opened a `PROT_NONE` mapping | mended |
 | [failed-restore-says-untruly-that-it-changed-nothing](failed-restore-says-untruly-that-it-changed-nothing.md) | A restore that failed on a damaged log said untruly that it had changed nothing | mended |
 | [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | mended |
-| [failing-reads-spare-a-shared-volume-and-pass](failing-reads-spare-a-shared-volume-and-pass.md) | Failing reads spare a shared volume, and the run passes | open |
+| [failing-reads-spare-a-shared-volume-and-pass](failing-reads-spare-a-shared-volume-and-pass.md) | Failing reads spare a shared volume, and the run passes | mended |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failed check or a panic passed if it came during a shutdown | mended |
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
@@ -676,6 +680,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [rare-calls-answer-unlike-linux](rare-calls-answer-unlike-linux.md) | Some rare calls answered as Linux would not | mended |
 | [rare-job-reads-as-no-time](rare-job-reads-as-no-time.md) | A rare job between two readings read as no time | mended |
 | [rdrand-after-a-self-check-spoils-replay-silently](rdrand-after-a-self-check-spoils-replay-silently.md) | `rdrand` in a file whose marks were taken back spoils a replay, and the report does not say so | mended |
+| [rdrand-after-some-self-checks-spoils-replay-silently](rdrand-after-some-self-checks-spoils-replay-silently.md) | `rdrand` after some self-checks spoils a replay silently | open |
 | [rdrand-beside-aes-spoils-replay-silently](rdrand-beside-aes-spoils-replay-silently.md) | `rdrand` in a file with AES instructions spoiled a replay, and the report did not say so | mended |
 | [rdrand-in-go-assembly-spoils-replay-silently](rdrand-in-go-assembly-spoils-replay-silently.md) | `rdrand` in Go assembly spoiled a replay, and the report did not say so | mended |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
@@ -686,6 +691,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reading-mapped-holes-runs-out-of-memory](reading-mapped-holes-runs-out-of-memory.md) | Reading holes through a mapping gave a false kill for memory | mended |
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
 | [reason-blames-a-missing-setup-complete](reason-blames-a-missing-setup-complete.md) | A reason blamed a missing `setup_complete` that nothing needed | mended |
+| [reboot-command-always-dies-of-its-own-request](reboot-command-always-dies-of-its-own-request.md) | `reboot` was always killed by the shutdown that it asked for | mended |
 | [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needs `-f` | mended |
 | [reboot-that-never-happened-passes](reboot-that-never-happened-passes.md) | A reboot that never happened passed | mended |
 | [rebooted-hosts-are-refused-for-ten-minutes](rebooted-hosts-are-refused-for-ten-minutes.md) | Hosts that rebooted together were refused for ten minutes | mended |
@@ -718,6 +724,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-misses-files-looked-for](replay-misses-files-looked-for.md) | Paths that were only looked for were not recorded | mended |
 | [replay-of-a-busy-loop-often-differs](replay-of-a-busy-loop-often-differs.md) | About one replay in ten of a plain C loop gave up before its place | mended |
 | [replay-of-a-loop-that-writes-much-is-nine-times-slower](replay-of-a-loop-that-writes-much-is-nine-times-slower.md) | A loop that wrote over 32 MiB replayed nine times slower (narrowed) | mended |
+| [replay-of-a-passing-sweep-exits-1](replay-of-a-passing-sweep-exits-1.md) | The replay of a sweep that passed exited with 1 | mended |
 | [replay-of-another-version-waits-for-a-drained-host](replay-of-another-version-waits-for-a-drained-host.md) | A replay of another version waited for a drained host | mended |
 | [replay-of-code-across-a-page-end-takes-minutes](replay-of-code-across-a-page-end-takes-minutes.md) | A replay of code across a page's end took minutes | mended |
 | [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | mended |
@@ -732,6 +739,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
 | [restarted-service-keeps-its-network-stack](restarted-service-keeps-its-network-stack.md) | A restarted service kept its network stack | mended |
+| [restarted-service-never-meets-its-stale-pid-file](restarted-service-never-meets-its-stale-pid-file.md) | A restarted service never met its stale pid file | mended |
+| [restarted-services-children-get-new-ids](restarted-services-children-get-new-ids.md) | A restarted service's children get new process ids | open |
 | [restore-brings-a-revoked-token-back](restore-brings-a-revoked-token-back.md) | A restore into an empty store brought a revoked token back | mended |
 | [restore-brings-back-a-token-revoked-as-it-began](restore-brings-back-a-token-revoked-as-it-began.md) | A restore brought back a token that was revoked as it began | mended |
 | [restore-destroys-a-cluster-that-has-moved](restore-destroys-a-cluster-that-has-moved.md) | A restore destroyed a cluster that had moved | mended |
@@ -801,6 +810,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
 | [run-does-not-pick-up-a-batch-after-the-upgrade](run-does-not-pick-up-a-batch-after-the-upgrade.md) | `run --batch` did not pick up a batch that 82a61bc had accepted | mended |
 | [run-exits-0-with-a-failure-after-a-restore](run-exits-0-with-a-failure-after-a-restore.md) | `run` exited with 0 beside a failure after a restore | mended |
+| [run-of-the-last-release-fails-on-an-upgraded-farm](run-of-the-last-release-fails-on-an-upgraded-farm.md) | The upgrade steps left callers for last, though old ones cannot collect | mended |
 | [run-passes-though-no-driver-ran](run-passes-though-no-driver-ran.md) | A run passed though no driver ran | mended |
 | [run-passes-with-only-an-anytime-that-never-ends](run-passes-with-only-an-anytime-that-never-ends.md) | A run passed with only an `anytime_` command that never ended | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
@@ -861,6 +871,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
 | [shared-memory-escapes-memory-cap](shared-memory-escapes-memory-cap.md) | Anonymous shared memory escaped the memory cap | mended |
 | [shared-results-lack-the-last-writes](shared-results-lack-the-last-writes.md) | Results from a shared volume lacked another member's last writes | mended |
+| [shared-subpath-through-a-link-mounts-the-link](shared-subpath-through-a-link-mounts-the-link.md) | A `subpath` of a shared volume did not lead through a link | mended |
 | [shared-volume-begins-with-the-wrong-image](shared-volume-begins-with-the-wrong-image.md) | A shared volume began with the wrong image | mended |
 | [shared-volume-gives-stale-data-to-splice](shared-volume-gives-stale-data-to-splice.md) | A shared volume gave stale data to `splice` | mended |
 | [shared-volume-hides-a-missing-fsync](shared-volume-hides-a-missing-fsync.md) | A shared volume hid a missing `fsync` | mended |
@@ -877,6 +888,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [shrink-turns-a-shutdown-into-a-power-loss](shrink-turns-a-shutdown-into-a-power-loss.md) | `shrink` turned a shutdown into a power loss | mended |
 | [shrinking-many-faults-exhausts-the-controller](shrinking-many-faults-exhausts-the-controller.md) | Shrinking 2,000 faults exhausted the controller | mended |
 | [shrunk-fault-before-fork-at](shrunk-fault-before-fork-at.md) | Shrinking moved a fault before `fork_at` | mended |
+| [shutdown-fault-that-does-nothing-in-a-programs-own-passes](shutdown-fault-that-does-nothing-in-a-programs-own-passes.md) | A `shutdown` fault lost its `grace` during a program's own `poweroff` | mended |
 | [siblings-events-hide-a-stalled-assertion](siblings-events-hide-a-stalled-assertion.md) | A sibling's events hid a stalled assertion | mended |
 | [signal-during-lease-break-hangs-guest-kernel](signal-during-lease-break-hangs-guest-kernel.md) | A signal during a lease break spun the guest's kernel | mended |
 | [signal-for-an-exited-thread-kills-its-process](signal-for-an-exited-thread-kills-its-process.md) | `SIGKILL` for a first thread that had exited killed the others | mended |
@@ -927,7 +939,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [spread-cluster-fails-though-its-leaving-part-fits](spread-cluster-fails-though-its-leaving-part-fits.md) | A spread cluster failed though its leaving part fitted | mended |
 | [spread-episode-refused-before-every-host-was-asked](spread-episode-refused-before-every-host-was-asked.md) | A spread episode was bad input before every host was asked | mended |
 | [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
-| [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | mended |
+| [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | open |
 | [stack-outgrows-the-address-limit](stack-outgrows-the-address-limit.md) | The first stack's growth ignored other mappings under `RLIMIT_AS` | mended |
 | [stack-that-was-only-read-is-taken-back](stack-that-was-only-read-is-taken-back.md) | Stack that a program had only read was taken back under `RLIMIT_AS` | mended |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
