@@ -6,11 +6,7 @@
 
 **Cause.** A trial has the farm's id and a later epoch, as [for a standby](standby-from-a-restore-drill-halts-the-real-farm.md).
 
-**Fix.** A leader that has led since before that epoch began knows that it is of another store. If the farm has also accepted a batch since then, the copy is an old one. The leader turns only that agent away, says why, and stores the epoch for later leaders.
+**Ruling.** The halt stays. Two histories have gone on from one backup, and only a person knows which is the farm. `restore --as-it-is` goes on with nothing lost, and the runbook gives a trial agents of its own.
 
-**Test.** `an_agent_from_a_copy_is_turned_away_only_if_a_leader_has_led_since_before_that_began`.
-
-**Cost and limits.** If the leader changed, or no batch came, between the trial's restore and the agent's return, the farm is still halted, and `restore --as-it-is` goes on with nothing lost.
-Giving agents the store's name would spare that too, and was rejected: a controller that is started on the old bucket of a farm that has moved looks just the same, and must not serve.
-
-**What failed.** A model that tested this fix found that its first version, which asked for no batch, let a controller that was left on a moved farm's old store go on confirming work. One that has already accepted a batch since the move still does: it looks just like the real farm beside a trial.
+**What failed.** A leader that had led since before the trial's epoch turned only that agent away. A model that tested this found that a controller that was left on a moved farm's old store then went on confirming work.
+Asking that the farm had also accepted a batch since [only narrowed that](old-store-that-took-work-after-a-move-serves-on.md). A loss is worse than a halt, so the fix was undone, with its test. Giving agents the store's name has the same fault.

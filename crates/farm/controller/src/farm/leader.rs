@@ -27,7 +27,7 @@ const TOTALS_KEPT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 pub struct Leader {
     pub(super) controller: Arc<Controller>,
     pub journal: Journal,
-    pub since: tokio::time::Instant,
+    pub(super) since: tokio::time::Instant,
     farm: Mutex<Farm>,
     serial: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     /// It is locked before the farm.

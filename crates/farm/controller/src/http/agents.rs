@@ -71,9 +71,6 @@ async fn connect(
         Err(ErrorKind::BadInput.because(format!("the agent speaks version {version}, and the controller {ours}")))?;
     }
     let seen = serde_json::from_str(witness.seen.as_deref().unwrap_or("null"))?;
-    if let Some(seen) = seen {
-        identity::refuse_copy(&leader.journal, seen, leader.since.elapsed()).await?;
-    }
     Ok(lean(upgrade).on_upgrade(move |socket| serve_link(leader, socket, seen)))
 }
 

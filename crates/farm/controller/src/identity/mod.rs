@@ -10,7 +10,7 @@ mod notes;
 
 pub use notes::Notes;
 
-use crate::{farm::revoke, import::last_submission, journal::Journal, objects::Mark, store::Write};
+use crate::{farm::revoke, journal::Journal, objects::Mark, store::Write};
 use lockstep_api::{Error, ErrorKind, FarmId, Position, Result};
 use lockstep_state::{REVOCATIONS, Records, State};
 use notes::Memory;
@@ -28,8 +28,6 @@ use std::{
 
 const HALT: &str = "halt";
 pub const FORGOTTEN: &str = "forgotten/";
-/// The epochs of copies of the farm that were served elsewhere.
-const COPIES: &str = "copies-1/";
 const NOTE_GAP: Duration = Duration::from_millis(500);
 /// To begin a farm: until the end of the day after a date, which in some zone is today's.
 const LONGEST_LEAVE: Duration = Duration::from_secs(3 * 86_400);
@@ -89,27 +87,6 @@ pub fn check_against(state: &State, seen: Position, place: &str) -> Result<()> {
     } else {
         Err(refusal(format!("farm {farm} was last served {place}"), farm, Some(state.farm)))
     }
-}
-
-/// Fails if an agent comes from a copy that was restored while this leader led, and that the farm has gone on without,
-/// as after a trial. Only that agent is turned away. The commit fails if it is this store that was restored.
-pub async fn refuse_copy(journal: &Journal, seen: Position, led_for: Duration) -> Result<()> {
-    let (key, own) = (format!("{COPIES}{}", seen.epoch), journal.state().position());
-    let since_us = crate::farm::date().saturating_sub(led_for).as_micros() as u64;
-    // A restore's date numbers its epoch.
-    let has_gone_on =
-        || last_submission(&journal.state().records).is_ok_and(|date| date.as_micros() > seen.epoch.into());
-    let is_new = seen.epoch > own.epoch && seen.epoch.min(seen.date_us) > since_us && has_gone_on();
-    let is_known = journal.state().records.get(&key) == Ok(Some(()));
-    if seen.farm != own.farm || journal.state().follows(seen) || !(is_new || is_known) {
-        return Ok(());
-    }
-    journal.write(Vec::from_iter((!is_known).then(|| Write::put(key, &()))));
-    journal.durable().await?;
-    Err(ErrorKind::BadInput.because(
-        "this agent has served a copy of the farm, which was restored elsewhere. If that was a trial, start the agent \
-         with an empty --data",
-    ))
 }
 
 /// Halts the farm if an agent has seen what the store lacks. The commit fails if that is only a later leader's.

@@ -295,7 +295,7 @@ impl<'a> Import<'a> {
 }
 
 /// One that lies ahead is from a wrong clock, and shows nothing.
-pub fn last_submission(records: &Records) -> Result<Duration> {
+fn last_submission(records: &Records) -> Result<Duration> {
     let batches = records.all::<Value>("batch/")?;
     let dates = batches.iter().filter_map(|(_, batch)| batch["submitted_at_ns"].as_u64()).map(Duration::from_nanos);
     Ok(dates.filter(|date| *date <= farm::date()).max().unwrap_or_default())

@@ -388,23 +388,6 @@ async fn a_session_stays_signed_out_over_a_restore() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_agent_from_a_copy_is_turned_away_only_if_a_leader_has_led_since_before_that_began() {
-    let (store, _) = farm().await;
-    let (own, now_us) = (store.state().await.unwrap().position(), crate::farm::date().as_micros() as u64);
-    // The farm took its batch after the earlier date. The last leader knows of that copy from the one before.
-    let early_us = now_us - 3_600_000_000;
-    for (date_us, led_s, is_refused) in
-        [(now_us, 86_400, false), (early_us, 0, false), (early_us, 86_400, true), (early_us, 0, true)]
-    {
-        let seen = lockstep_api::Position { epoch: date_us, entry: date_us + 1, date_us, ..own };
-        let hear = async |leader: &Arc<Leader>| {
-            Ok(crate::identity::refuse_copy(&leader.journal, seen, Duration::from_secs(led_s)).await.is_err())
-        };
-        assert_eq!(lead(store.objects(), hear).await, Ok(is_refused));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_restore_whose_claim_is_overwritten_claims_again() {
     let (store, backup) = farm().await;
     delete(store.objects()).await.unwrap();

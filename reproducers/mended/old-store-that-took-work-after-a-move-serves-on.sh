@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: If a farm moves to another store by a backup, and a controller that was left on the old one accepts a batch, that controller takes the moved farm for a trial and goes on serving. Stop all controllers before you move a farm.
+# A farm moves to another store by a backup. A controller that was left on the old one must halt once an agent tells it, even if it has accepted a batch.
 # CONTROL=1 gives the old store no batch, so the agent halts it.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from pathlib import Path
