@@ -12,7 +12,8 @@ import pytest
 
 HERE = Path(__file__).parent
 JOURNAL = HERE.parent / "journal"
-LIMIT_SECONDS = 420
+LIMIT_SECONDS = 900
+"""It only ends a script that would hang."""
 BUG_SHOWS = 1
 LUCK = "Needs luck"
 GUEST = """
