@@ -542,6 +542,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-drivers-partitions-add-up-after-the-upgrade](old-drivers-partitions-add-up-after-the-upgrade.md) | A stored driver's partitions added up after the upgrade | mended |
 | [old-etcd-before-late-mount-splits-the-log](old-etcd-before-late-mount-splits-the-log.md) | An old etcd and a late mount together gave the log two histories | mended |
 | [old-shelf-keeps-rewritten-links](old-shelf-keeps-rewritten-links.md) | The shelf of 82a61bc went on giving archives with rewritten links | mended |
+| [old-store-that-took-work-after-a-move-serves-on](old-store-that-took-work-after-a-move-serves-on.md) | A moved farm's old store serves on once it has taken work | mended |
 | [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
