@@ -1,7 +1,7 @@
 #!/bin/bash
 # Known issue: Spread clusters can pause for over 1 ms at p99 if a hypervisor takes over a few percent of their cores' time, or on crowded cores if they are from `start` or their agents have no real-time priority.
 # Needs luck: it shows only while a hypervisor takes the cores away.
-# Expects: each pause stays under 1 ms at p99 while clusters share the hosts (B6). 24 clusters of eight members, each spread over
+# Expects: each pause stays under 1 ms at p99 while clusters share the hosts (B6). Sixty clusters of eight members, each spread over
 # four agents on loopback, run as the farm admits them. Each member sends a heartbeat to the next every 0.1 to 0.2 s. The median of
 # the clusters' p99 is judged.
 # CONTROL=1 keeps each cluster on one host. Other load on the cores makes it worse, so run it on a quiet machine.
@@ -26,7 +26,7 @@ command = ["python3", "-S", "/node.py", "{index}"]
 files = { "/node.py" = "node.py" }
 verdict = true
 E
-"$LOCKSTEP_BIN" run e.toml --hosts 4 --repeat 24 --out out > log 2>&1 || { cat log; exit 2; }
+"$LOCKSTEP_BIN" run e.toml --hosts 4 --repeat 60 --out out > log 2>&1 || { cat log; exit 2; }
 python3 - <<'E'
 import glob, json, statistics, sys
 p99 = sorted(round(json.load(open(f))["pause_us"]["p99"]) for f in glob.glob("out/*/report.json"))
