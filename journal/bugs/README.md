@@ -13,7 +13,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [advance-in-a-forward-block-hangs-beside-new-connections](advance-in-a-forward-block-hangs-beside-new-connections.md) | `advance` in a `forward` block hung if a client connected as it ended | mended |
 | [agent-beside-controller-advertises-loopback](agent-beside-controller-advertises-loopback.md) | An agent on the controller's machine gave its peers a loopback address | mended |
 | [agent-forgets-revocations-before-the-restored-farm-has-them](agent-forgets-revocations-before-the-restored-farm-has-them.md) | An agent forgot revocations before the restored farm had them | mended |
-| [agent-from-a-trial-restore-halts-the-real-farm](agent-from-a-trial-restore-halts-the-real-farm.md) | An agent that had joined a trial of a restore halted the real farm | mended |
+| [agent-from-a-trial-restore-halts-the-real-farm](agent-from-a-trial-restore-halts-the-real-farm.md) | An agent that had joined a trial of a restore halted the real farm | judged right |
 | [agent-ignores-its-memory-limit](agent-ignores-its-memory-limit.md) | An agent did not see its own control group's limit | mended |
 | [agent-keeps-freed-memory](agent-keeps-freed-memory.md) | Idle agents kept 75 to 110 MiB that they had freed | mended |
 | [agent-on-0.0.0.0-advertises-an-ipv6-address](agent-on-0.0.0.0-advertises-an-ipv6-address.md) | An agent on 0.0.0.0 advertised an IPv6 address | mended |
@@ -811,7 +811,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
 | [run-does-not-pick-up-a-batch-after-the-upgrade](run-does-not-pick-up-a-batch-after-the-upgrade.md) | `run --batch` did not pick up a batch that 82a61bc had accepted | mended |
 | [run-exits-0-with-a-failure-after-a-restore](run-exits-0-with-a-failure-after-a-restore.md) | `run` exited with 0 beside a failure after a restore | mended |
-| [run-of-the-last-release-fails-on-an-upgraded-farm](run-of-the-last-release-fails-on-an-upgraded-farm.md) | The upgrade steps left callers for last, though old ones cannot collect | mended |
+| [run-of-the-last-release-fails-on-an-upgraded-farm](run-of-the-last-release-fails-on-an-upgraded-farm.md) | The upgrade steps left callers for last, though old ones cannot collect | manual corrected |
 | [run-passes-though-no-driver-ran](run-passes-though-no-driver-ran.md) | A run passed though no driver ran | mended |
 | [run-passes-with-only-an-anytime-that-never-ends](run-passes-with-only-an-anytime-that-never-ends.md) | A run passed with only an `anytime_` command that never ended | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
