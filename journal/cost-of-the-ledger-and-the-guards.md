@@ -2,6 +2,7 @@
 
 All the fixes from 9b1f49ad (old) to f5a7ae04 (new) were measured together. A guest that starts 2,000 processes takes 37% longer, and Redis Sentinel's episode is probably slower.
 The noise was too large to show a change in the kubeadm suite or etcd. Every verdict was right.
+[A later measurement](#again-at-cf8b7f0e), of cf8b7f0e, found a suite of three files 19% slower.
 
 ## Method
 
@@ -42,3 +43,21 @@ Real seconds of the whole command, in the order of the runs. All 90 small episod
 
 Which change costs what: nothing was profiled. No empty episode was timed, so the added 0.6 s may belong to each process (0.3 ms), to each command, or to both.
 Nor were the suite of 96 files, warm caches, searches, replays, several hosts, stores on etcd or S3, memory, Intel CPUs, or later commits.
+
+## Again at cf8b7f0e
+
+9b1f49ad (old) and cf8b7f0e (new) took three turns each, by the same method and on the same kind of VM. The suite was `--files 3 --seed 13` on 20 cores, and each etcd file ran three times a turn.
+Two examples were added, and the loop with `seq 0`. All 18 verdicts of the suites were right, with no lost attempt, and all 156 small episodes passed. No run waited over 0.1 s for the host's CPUs.
+
+| real seconds: median (range) | runs of each | old | new | reading |
+|---|---|---|---|---|
+| suite of 3 files | 3 | 82.4 (74.7–85.3) | 97.7 (97.6–104.8) | 19% slower, and 40% in the worst pair. Every new run is slower than every old one |
+| etcd | 9 | 12.27 (10.20–13.79) | 11.94 (11.25–13.53) | Within the noise |
+| `examples/etcd/etcd.toml` | 9 | 14.10 (11.40–15.47) | 14.64 (11.73–15.84) | 4% slower, within the noise |
+| Sentinel | 15 | 2.08 (1.81–2.99) | 2.17 (1.96–3.06) | 4% slower, within the noise |
+| `examples/sentinel/sentinel.toml` | 15 | 3.45 (2.81–4.01) | 3.59 (3.15–4.14) | 4% slower, within the noise |
+| 2,000 processes | 15 | 1.61 (1.49–1.79) | 2.11 (1.99–2.32) | 31% slower. Every new run is slower than every old one |
+| the empty loop | 15 | 0.07 (0.06–0.08) | 0.07 (0.06–0.08) | No change, so the added cost is about 0.25 ms a process |
+
+The new commit used 41% less of the VM's CPU time in a turn: 370 s (362–379) against 630 s (582–798). It kept the suite's cores 12–13% busy, and never over 15% in a sample, which is one core for each file. The old one kept them 28–47% busy.
+So the small suite may be slower because it leaves spare cores idle. That was not tested, nor was a suite that fills the cores run at this commit.
