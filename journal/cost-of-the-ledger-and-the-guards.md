@@ -60,4 +60,4 @@ Two examples were added, and the loop with `seq 0`. All 18 verdicts of the suite
 | the empty loop | 15 | 0.07 (0.06–0.08) | 0.07 (0.06–0.08) | No change, so the added cost is about 0.25 ms a process |
 
 The new commit used 41% less of the VM's CPU time in a turn: 370 s (362–379) against 630 s (582–798). It kept the suite's cores 12–13% busy, and never over 15% in a sample, which is one core for each file. The old one kept them 28–47% busy.
-So the small suite may be slower because it leaves spare cores idle. That was not tested, nor was a suite that fills the cores run at this commit.
+That fits c1f87cd0, since which a cluster whose computing is charged keeps to one core. That change was not timed alone here, nor was a suite that fills the cores run at cf8b7f0e.
