@@ -99,18 +99,18 @@ Two further models, which wrote none of these, read them. They ran none of the t
 
 The two commits that only let tests start, 662507d2 and 64fbfeb8, are read below.
 
-## From 2e82ad86 to 1946e7c2, and four earlier commits
+## From 2e82ad86 to 3f3a7a9d, and four earlier commits
 
 A model that wrote none of these read them, in the same way as the first. It ran none of the tests, and none of the deleted scripts.
 
 | commit | looser | ruling |
 |---|---|---|
-| 9286c6d6 | every farm has four cores | That also thins the load of the fault checks in `checks/`. And such an agent lends no core, so a borrowed one meets no fault. **To be put right.** |
-| bb43b703 | work against Linux | The lower bound is stricter. But the upper one is on the quickest of three tries, so a stop of the host may show on the clock in two. **To be put right.** |
-| 409a9c8f | `spread-pauses-pass-a-millisecond.sh` | It timed out and became a benchmark with no bound, though its bug has cases left. No test bounds a pause. **To be put right.** |
-| 80ed91dd | `a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again` | The server closes as soon as it has spoken, so it would pass if only a close ended the idle spell. **To be put right.** |
-| d9855940 | `a_steered_failure_comes_back_however_long_its_program_takes_to_draw` | Mixed, unlisted. Eight gates became five, which one branch in 1,024 passes with no steering. **To be put right.** |
-| 0b85f8a7, 7cc1cf54 | the detached search, and those by coverage | They inflict no fault on the farm, and their bounds measured the host. They no longer catch a search that is merely slow, or needs ten times the usual branches. **Stands, looser.** |
+| 9286c6d6 | every farm has four cores | That also thins the load of the fault checks in `checks/`. And such an agent lends no core, so a borrowed one meets no fault. **Made strict again** for `checks/` by af4debc4. The other suites keep four cores. |
+| bb43b703 | work against Linux | The lower bound is stricter. But the upper one is on the quickest of three tries, so a stop of the host may show on the clock in two. d00b1193 bounds the slowest too, at 2.5 times undisturbed work or 1.7 times Linux's slowest. That catches a whole stop. **Stands, slightly looser.** |
+| 409a9c8f | `spread-pauses-pass-a-millisecond.sh` | It timed out and became a benchmark with no bound, though its bug has cases left. **Made strict again:** 310bb4cf brought it back, and 15fcfeaa its sixty clusters. It needs luck, so it may pass or fail. |
+| 80ed91dd | `a_server_that_speaks_on_an_idle_connection_holds_the_cluster_again` | The server closes as soon as it has spoken, so it would pass if only a close ended the idle spell. **Made strict again** by 26671ed5. |
+| d9855940 | `a_steered_failure_comes_back_however_long_its_program_takes_to_draw` | Mixed, unlisted. Eight gates became five, which one branch in 1,024 passes with no steering. **Made strict again** by dc2ad7d3. |
+| 0b85f8a7, 7cc1cf54 | the detached search, and those by coverage | They inflict no fault on the farm, and their bounds measured the host. They no longer catch a search that is merely slow. d00b1193 allows four times the usual branches. **Stands, looser.** |
 | c6d82529, be5425e7 | the runner's settings | Fewer tests run at once, and the heavy ones are hung after 30 or 60 minutes, not 10. A hang is still caught, and a slowdown only later. **Stands, looser.** |
 | 87cc830c | `hold-is-lost-on-a-slow-store.sh` | Deleted as mended. Its successor stalls the grant, so no test shows that a renewal waits for no commit. **Stands, slightly looser.** |
 
@@ -128,5 +128,9 @@ A model that wrote none of these read them, in the same way as the first. It ran
 | 19f04db8, 93308c0b, e23b0d3c, 87cc830c | Five scripts of open bugs are narrowed to what is left of them. **Stands.** |
 | 87cc830c, 19f04db8, 93308c0b, e35fc306, ba4b5d57, 450e8825, 37d5e99e | They delete the scripts of mended bugs, each of which has a test. **Stands.** |
 | 87cc830c, 04eb4c5c, 5d736910, ba4b5d57, 01ba0ea1, 5ff6d1d3, 4f27e828 | Forced by a signature or a lint, or moved to a helper. **Stands.** |
+| 5dcf66d9, 385ec882, 3de51a5e | Cases or demands were added to new tests. **Stricter.** |
+| 4712e806, 58d5e3fe | A warning that says "failed" is part of a cause again, which the same test now requires. **Stands.** |
+| 1ecda67f | The new test of turning away a copy's agent went with that rule, which was undone. An open script must now pass. **Stands.** |
+| 8eb51ee9, 3bdf420b, fc5e090c, 27b51112 | The first, mixed and unlisted, deletes two scripts whose bugs 4342b1b6 mends and tests. The others change a comment, an import and a field. **Stands.** |
 | c178d138, 45bb196e | In existing tests they change only imports. **Stands.** |
 | 662507d2, 64fbfeb8 | The controllers of three tests get `--new-farm`, a follower among them, and five scripts find the project's Python. **Stands.** |
