@@ -886,6 +886,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [shortage-on-second-host-uses-up-attempts](shortage-on-second-host-uses-up-attempts.md) | A full disk on a spread cluster's second host was blamed on the episode | mended |
 | [shrink-drops-a-heal-and-gives-a-failure-of-any-program](shrink-drops-a-heal-and-gives-a-failure-of-any-program.md) | `shrink` dropped the `heal` of a partition that it kept | mended |
 | [shrink-gives-another-failure](shrink-gives-another-failure.md) | `shrink` exited 0 with another failure | mended |
+| [shrink-keeps-a-fault-that-only-moves-a-moment](shrink-keeps-a-fault-that-only-moves-a-moment.md) | `shrink` kept a fault that only moved a moment | mended |
 | [shrink-turns-a-shutdown-into-a-power-loss](shrink-turns-a-shutdown-into-a-power-loss.md) | `shrink` turned a shutdown into a power loss | mended |
 | [shrinking-many-faults-exhausts-the-controller](shrinking-many-faults-exhausts-the-controller.md) | Shrinking 2,000 faults exhausted the controller | mended |
 | [shrunk-fault-before-fork-at](shrunk-fault-before-fork-at.md) | Shrinking moved a fault before `fork_at` | mended |

@@ -131,6 +131,19 @@ fn shrinking_drops_and_shortens_faults() {
 }
 
 #[test]
+fn shrinking_drops_a_freeze_that_only_held_the_moment() {
+    let scratch = Scratch::new();
+    let faults = r#"fault = [
+        { at = "7.15s", kill = "store0" }, { at = "7.151s", restart = "store0" },
+        { at = "9.3s", freeze = "store0" }, { at = "10.3s", thaw = "store0" },
+        { at = "10.3s", kill = "store0" }, { at = "10.301s", restart = "store0" },
+    ]"#;
+    scratch.run(&format!("{faults}\n{}", TWO_STEPS.replace("sweep =", "# ")), &[]).exits(1);
+    scratch.lockstep(&["shrink", "out/episode", "--out", "out", "--jobs", "4"]).exits(0);
+    assert_eq!(actions(&scratch.report("episode.shrunk")), ["kill", "restart", "kill", "restart"]);
+}
+
+#[test]
 fn a_retry_takes_no_shift_in_a_programs_draws_for_a_fix() {
     let scratch = Scratch::new();
     let episode = "vars = { first = ':' }\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', \

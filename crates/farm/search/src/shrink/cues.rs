@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// A line that is older than this cued nothing.
 const MAX_DELAY_NS: u64 = 2_000_000_000;
+/// A fault that follows its cue more closely than this may get ahead of it in another run.
+const CLOSE_NS: u64 = 20_000_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Cue {
@@ -68,7 +70,11 @@ pub fn follow(
     let cued = cued.filter(|(_, at_ns)| Some(*at_ns) > earliest_ns && *at_ns >= bounds.from_ns);
     // Like members print alike a moment apart, and a change of places also changes which of them fails.
     let handicap_ns = |peer| if peer == cue.member { 0 } else { MAX_DELAY_NS };
-    let (peer, new_ns) = cued.min_by_key(|&(peer, at_ns)| at_ns.abs_diff(old_ns) + handicap_ns(peer))?;
+    let nearest = cued.min_by_key(|&(peer, at_ns)| at_ns.abs_diff(old_ns) + handicap_ns(peer));
+    // The fault itself may have kept the line from coming.
+    let mut all = record.members.iter().flat_map(|member| lines(record, member.index));
+    let was_ahead = cue.delay_ns < CLOSE_NS && !all.any(|it| it.shape == cue.shape && Some(it.at_ns) > earliest_ns);
+    let (peer, new_ns) = nearest.or(was_ahead.then_some((cue.member, old_ns + CLOSE_NS)))?;
     for fault in later.iter_mut().flat_map(|span| std::iter::once(&mut span.start).chain(&mut span.end)) {
         fault.action.swap(cue.member, peer);
     }
@@ -135,6 +141,14 @@ mod tests {
             let mut cues = [Cue::of(&spans[0], &record(0, 3 * MAX_DELAY_NS - 5))];
             assert_eq!(follow_within(&bounds, &mut spans, &mut cues, &record(printer, at_ns)).is_some(), moves);
         }
+    }
+
+    #[test]
+    fn a_fault_that_may_have_got_ahead_of_its_cue_comes_a_little_later_once() {
+        let (mut spans, silent) = ([freeze(0, 105)], record(2, 0));
+        let mut cues = [Cue::of(&spans[0], &record(0, 100))];
+        assert_eq!([(); 2].map(|()| follow(&mut spans, &mut cues, &silent)), [Some(()), None]);
+        assert_eq!(spans, [freeze(0, 105 + CLOSE_NS)]);
     }
 
     #[test]

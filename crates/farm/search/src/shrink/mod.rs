@@ -14,7 +14,7 @@ use crate::{
 };
 use cues::Cue;
 use lockstep_api::FailureKind;
-use lockstep_episode::{Computing, Episode, Span};
+use lockstep_episode::{Action, Computing, Episode, Span};
 use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -202,7 +202,7 @@ impl Shrinker {
         let repeats = base.computing == Computing::Free && self.best.run.replayable;
         loop {
             self.waiting = match self.step {
-                Step::Drop { count } => self.drops(count, if count == 1 && !repeats { TRIES } else { 1 }),
+                Step::Drop { count } => self.drops(base, count, if count == 1 && !repeats { TRIES } else { 1 }),
                 Step::Shorten { span, too_short_ns } => self.shortenings(base, span, too_short_ns),
                 Step::Done => VecDeque::new(),
             };
@@ -230,12 +230,28 @@ impl Shrinker {
     }
 
     /// Faults that came after the end go first. Then later ones go before earlier ones, since less changes.
-    fn drops(&self, count: usize, times: usize) -> VecDeque<Edit> {
+    fn drops(&self, base: &Episode, count: usize, times: usize) -> VecDeque<Edit> {
         let (all, happened) = (&self.best.run.plan.spans, self.best.run.faults_that_happened());
         let trimmed = (happened < all.len()).then_some(happened);
         let firsts = trimmed.into_iter().chain((0..happened).step_by(count).rev());
         let drops = |time| firsts.clone().map(move |first| Edit::Drop { first, count, follows_cues: time == 0 });
-        (0..times).flat_map(drops).collect()
+        let unfrozen = (0..happened).filter(|_| count == 1).filter_map(|nth| self.without_freeze(base, nth));
+        (0..times).flat_map(drops).chain(unfrozen).collect()
+    }
+
+    /// A freeze may only hold its member in the state that the next fault needs. That fault then comes as much sooner.
+    fn without_freeze(&self, base: &Episode, nth: usize) -> Option<Edit> {
+        let best = &self.best.run.plan.spans;
+        let (Span { start, end, .. }, next) = (&best[nth], &best.get(nth + 1)?.start);
+        let (Action::Freeze { member }, Some(end)) = (&start.action, end) else { return None };
+        let (_, kept) = edits::keep(best, base.latency_ns, |other| other != nth);
+        let mut spans = kept.clone();
+        edits::shift(&mut spans, end.at_ns, start.at_ns);
+        let fits = next.action.member() == Some(*member)
+            && end.at_ns <= next.at_ns
+            && self.bounds.allow(base, best, &spans)
+            && !edits::is_harsher(&kept, &spans, base.latency_ns);
+        fits.then_some(Edit::Whole(Try { spans, cues: Vec::new(), losses: 0 }))
     }
 
     fn spell_out(&self, base: &Episode, edit: Edit) -> Try {
