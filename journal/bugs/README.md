@@ -40,7 +40,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [backup-under-a-late-mount-takes-results](backup-under-a-late-mount-takes-results.md) | A backup beneath a late mount took results | mended |
 | [backup-under-a-replaced-whole-disk-takes-results](backup-under-a-replaced-whole-disk-takes-results.md) | A backup beneath a replaced whole disk took results | mended |
 | [bare-mount-point-with-the-home-on-it-is-a-new-farm](bare-mount-point-with-the-home-on-it-is-a-new-farm.md) | A bare mount point was a new farm if the home was on it, or by another name | mended |
-| [bare-wait-on-a-silent-only-host-takes-ten-minutes](bare-wait-on-a-silent-only-host-takes-ten-minutes.md) | A bare request hears of a stalled only host after ten minutes | mended |
+| [bare-wait-on-a-silent-only-host-takes-ten-minutes](bare-wait-on-a-silent-only-host-takes-ten-minutes.md) | A bare request heard of a stalled only host after ten minutes | mended |
 | [batch-on-a-bare-mount-point-is-lost](batch-on-a-bare-mount-point-is-lost.md) | A batch that was accepted on a bare mount point was lost | mended |
 | [batch-reads-as-running-after-its-end-was-told](batch-reads-as-running-after-its-end-was-told.md) | A batch could read as it was before a commit that its caller had already heard of | mended |
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
@@ -109,7 +109,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [collect-drops-the-warp-logs-of-an-old-batch](collect-drops-the-warp-logs-of-an-old-batch.md) | `collect` dropped the warp logs of a batch that 82a61bc had run | mended |
 | [collect-exits-0-with-lost-upload](collect-exits-0-with-lost-upload.md) | `collect` exited with 0 though an upload was lost | mended |
 | [collect-merges-episodes-of-one-name](collect-merges-episodes-of-one-name.md) | Two episodes of one name shared a folder | mended |
-| [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run | head` its batch | mended |
+| [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run \| head` its batch | mended |
 | [commit-is-confirmed-though-its-flush-failed](commit-is-confirmed-though-its-flush-failed.md) | A commit was confirmed though its flush had failed | mended |
 | [compare-of-own-code-sees-a-breakpoint](compare-of-own-code-sees-a-breakpoint.md) | A compare of a program's own code saw a breakpoint | mended |
 | [compose-override-file-is-left-out](compose-override-file-is-left-out.md) | `compose.override.yaml` was left out | mended |
@@ -257,7 +257,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-restore-says-untruly-that-it-changed-nothing](failed-restore-says-untruly-that-it-changed-nothing.md) | A restore that failed on a damaged log said untruly that it had changed nothing | mended |
 | [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | mended |
 | [failing-reads-spare-a-shared-volume-and-pass](failing-reads-spare-a-shared-volume-and-pass.md) | Failing reads spare a shared volume, and the run passes | mended |
-| [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failed check or a panic passed if it came during a shutdown | mended |
+| [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failure during a shutdown passed | mended |
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
 | [false-assertion-in-a-mounted-file-passes](false-assertion-in-a-mounted-file-passes.md) | A false assertion passed if `sdk.jsonl` was a mount of another file | mended |
@@ -351,7 +351,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [half-written-false-assertion-passes](half-written-false-assertion-passes.md) | A half-written false assertion passed | mended |
 | [halt-spoils-the-right-store-as-it-is-copied-back](halt-spoils-the-right-store-as-it-is-copied-back.md) | A controller's halt spoilt the right store as that was copied back | mended |
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
-| [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run | tee`, saved only the first running episode | mended |
+| [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run \| tee`, saved only the first running episode | mended |
 | [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
 | [harmless-exception-merges-failures](harmless-exception-merges-failures.md) | Another thread's harmless exception merges two failures | mended |
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
@@ -361,7 +361,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hold-beside-a-command-stands-still](hold-beside-a-command-stands-still.md) | A hold stood still once another caller's command had ended | mended |
 | [hold-hangs-with-sigchld-blocked](hold-hangs-with-sigchld-blocked.md) | `hold` never ended if its parent had blocked `SIGCHLD` | mended |
 | [hold-ignores-ctrl-c-across-a-cut-link](hold-ignores-ctrl-c-across-a-cut-link.md) | `hold` ignored Ctrl-C across a cut link | mended |
-| [hold-is-lost-on-a-slow-store](hold-is-lost-on-a-slow-store.md) | A hold is lost on a slow store (open) | mended |
+| [hold-is-lost-on-a-slow-store](hold-is-lost-on-a-slow-store.md) | A hold was lost on a slow store | mended |
 | [hold-kills-what-its-command-did-not-start](hold-kills-what-its-command-did-not-start.md) | `hold` killed what its command had not started | mended |
 | [hold-never-reaps-its-commands-daemons](hold-never-reaps-its-commands-daemons.md) | `hold` never reaped its command's daemons | mended |
 | [hold-of-a-running-cluster-ends-well-on-a-cleaned-member](hold-of-a-running-cluster-ends-well-on-a-cleaned-member.md) | A hold of a running cluster ended well on a cleaned member | mended |
@@ -465,7 +465,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [light-group-lets-nappers-stall-their-own](light-group-lets-nappers-stall-their-own.md) | A light group let nappers stall the threads of their own group | mended |
 | [light-group-takes-a-heavy-groups-cpus](light-group-takes-a-heavy-groups-cpus.md) | With several CPUs, a light group took a heavy group's | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
-| [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differs from its file | mended |
+| [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differed from its file | mended |
 | [links-alias-leads-to-another-services-target](links-alias-leads-to-another-services-target.md) | A link's alias led to another service's target | mended |
 | [list-over-several-lines-is-refused](list-over-several-lines-is-refused.md) | A list over several lines was refused as not YAML | mended |
 | [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
@@ -501,7 +501,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [many-requests-at-once-hang-the-controller-for-good](many-requests-at-once-hang-the-controller-for-good.md) | Many requests at once hung the controller for good | mended |
 | [many-senders-slow-a-unix-datagram-socket](many-senders-slow-a-unix-datagram-socket.md) | Many senders slowed each read of a Unix datagram socket | mended |
 | [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |
-| [mapped-loads-meet-no-disk-fault](mapped-loads-meet-no-disk-fault.md) | Loads through a mapping meet no fault of the disk | mended |
+| [mapped-loads-meet-no-disk-fault](mapped-loads-meet-no-disk-fault.md) | Loads through a mapping met no fault of the disk | mended |
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
@@ -553,6 +553,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [one-large-episode-starves-its-whole-kind-for-ever](one-large-episode-starves-its-whole-kind-for-ever.md) | One large episode kept its whole kind from starting | mended |
 | [one-mounted-file-makes-a-whole-folder-shared](one-mounted-file-makes-a-whole-folder-shared.md) | One mounted file made mappings fail in a whole folder | mended |
 | [one-request-takes-all-the-leaders-memory](one-request-takes-all-the-leaders-memory.md) | One request took all the leader's memory | mended |
+| [one-threads-junk-counts-as-torn](one-threads-junk-counts-as-torn.md) | One thread's unfinished junk counted as text that several threads had torn | mended |
 | [one-unreadable-object-keeps-every-controller-from-leading](one-unreadable-object-keeps-every-controller-from-leading.md) | One unreadable object kept the whole farm down | mended |
 | [one-unreadable-result-hangs-collect](one-unreadable-result-hangs-collect.md) | One unreadable result hung `collect` | mended |
 | [one-unreadable-result-stops-every-backup](one-unreadable-result-stops-every-backup.md) | One unreadable result stopped every backup | mended |
@@ -581,7 +582,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [page-search-misses-text-in-a-long-line](page-search-misses-text-in-a-long-line.md) | The page's search missed text in a long line | mended |
 | [page-shows-untested-batches-as-green](page-shows-untested-batches-as-green.md) | The page showed untested and cancelled batches as green | mended |
-| [pages-read-from-a-file-are-in-no-peak](pages-read-from-a-file-are-in-no-peak.md) | Pages that were only read from a mapped file are in no figure of memory | mended |
+| [pages-read-from-a-file-are-in-no-peak](pages-read-from-a-file-are-in-no-peak.md) | Pages that were only read from a mapped file were in no figure of memory | mended |
 | [panic-in-a-task-is-ignored](panic-in-a-task-is-ignored.md) | A panic in one of the leader's tasks was ignored | mended |
 | [passing-500-makes-a-restore-drop-later-work](passing-500-makes-a-restore-drop-later-work.md) | A passing 500 made `restore --as-it-is` drop later work | mended |
 | [passing-shortage-makes-a-kind-too-large-for-good](passing-shortage-makes-a-kind-too-large-for-good.md) | A passing shortage made a kind need a whole host for good | mended |
@@ -693,7 +694,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
 | [reason-blames-a-missing-setup-complete](reason-blames-a-missing-setup-complete.md) | A reason blamed a missing `setup_complete` that nothing needed | mended |
 | [reboot-command-always-dies-of-its-own-request](reboot-command-always-dies-of-its-own-request.md) | `reboot` was always killed by the shutdown that it asked for | mended |
-| [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needs `-f` | mended |
+| [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needed `-f` | mended |
 | [reboot-that-never-happened-passes](reboot-that-never-happened-passes.md) | A reboot that never happened passed | mended |
 | [rebooted-hosts-are-refused-for-ten-minutes](rebooted-hosts-are-refused-for-ten-minutes.md) | Hosts that rebooted together were refused for ten minutes | mended |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
@@ -724,7 +725,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-goes-back-without-its-memory](replay-goes-back-without-its-memory.md) | Past 10,000 mappings, a replay went back to a visit without its memory | mended |
 | [replay-misses-files-looked-for](replay-misses-files-looked-for.md) | Paths that were only looked for were not recorded | mended |
 | [replay-of-a-busy-loop-often-differs](replay-of-a-busy-loop-often-differs.md) | About one replay in ten of a plain C loop gave up before its place | mended |
-| [replay-of-a-loop-that-writes-much-is-nine-times-slower](replay-of-a-loop-that-writes-much-is-nine-times-slower.md) | A loop that wrote over 32 MiB replayed nine times slower (narrowed) | mended |
+| [replay-of-a-loop-that-writes-much-is-nine-times-slower](replay-of-a-loop-that-writes-much-is-nine-times-slower.md) | A loop that wrote over 32 MiB replayed nine times slower | mended |
 | [replay-of-a-passing-sweep-exits-1](replay-of-a-passing-sweep-exits-1.md) | The replay of a sweep that passed exited with 1 | mended |
 | [replay-of-another-version-waits-for-a-drained-host](replay-of-another-version-waits-for-a-drained-host.md) | A replay of another version waited for a drained host | mended |
 | [replay-of-code-across-a-page-end-takes-minutes](replay-of-code-across-a-page-end-takes-minutes.md) | A replay of code across a page's end took minutes | mended |
@@ -733,7 +734,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-passes-another-failure](replay-passes-another-failure.md) | A replay that broke another assertion counted as exact | mended |
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | mended |
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | mended |
-| [reply-handed-to-another-thread-is-warped-over](reply-handed-to-another-thread-is-warped-over.md) | A reply that is handed to another thread is warped over | mended |
+| [reply-handed-to-another-thread-is-warped-over](reply-handed-to-another-thread-is-warped-over.md) | A reply that was handed to another thread was warped over | mended |
 | [reply-passes-its-own-pause](reply-passes-its-own-pause.md) | `resume --until` gave a later time, or `running`, if another caller ran the cluster at once | mended |
 | [rerun-deletes-users-files](rerun-deletes-users-files.md) | A later run deleted the user's `.pcap`, `.core` and `.stdout` files | mended |
 | [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | mended |
@@ -798,9 +799,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | mended |
 | [revoked-token-keeps-its-streams-after-an-outage](revoked-token-keeps-its-streams-after-an-outage.md) | A revoked token kept its streams after an outage of the store | mended |
 | [rewriting-a-scattered-mapping-in-a-branch-kills-workers](rewriting-a-scattered-mapping-in-a-branch-kills-workers.md) | Rewriting the file under a scattered private mapping in a branch gets workers killed | open |
-| [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping gets forked workers killed for memory | mended |
+| [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping got forked workers killed for memory | mended |
 | [ring-of-three-cuts-nothing-and-passes](ring-of-three-cuts-nothing-and-passes.md) | A ring of three sides cut nothing, and passed | mended |
-| [rm-gives-up-when-its-controller-dies](rm-gives-up-when-its-controller-dies.md) | `rm` gives up when its controller dies | mended |
+| [rm-gives-up-when-its-controller-dies](rm-gives-up-when-its-controller-dies.md) | `rm` gave up when its controller died | mended |
 | [rm-of-a-paused-trunk-under-a-new-leader-ends-its-branches](rm-of-a-paused-trunk-under-a-new-leader-ends-its-branches.md) | `rm` of a paused trunk under a new leader ended its queued branches | mended |
 | [rm-of-a-trunk-ends-its-queued-branches](rm-of-a-trunk-ends-its-queued-branches.md) | `rm` of a paused trunk ended its queued branches | mended |
 | [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | mended |
@@ -949,12 +950,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stalled-leader-behind-a-balancer-hangs-commands](stalled-leader-behind-a-balancer-hangs-commands.md) | A leader that stalled behind a balancer hung commands | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
-| [stalled-reply-is-warped-over](stalled-reply-is-warped-over.md) | A reply that stalls is warped over on the way to an `--until` | mended |
+| [stalled-reply-is-warped-over](stalled-reply-is-warped-over.md) | A reply that stalled was warped over on the way to an `--until` | mended |
 | [stalled-restore-wakes-and-drops-later-work](stalled-restore-wakes-and-drops-later-work.md) | A stalled restore woke and dropped later work | mended |
 | [stalled-transfer-stops-a-moving-cluster-for-good](stalled-transfer-stops-a-moving-cluster-for-good.md) | A stalled transfer stopped a moving cluster for good | mended |
 | [standby-from-a-restore-drill-halts-the-real-farm](standby-from-a-restore-drill-halts-the-real-farm.md) | A standby that came back from a restore drill halted the real farm | mended |
 | [standby-of-the-last-release-keeps-the-lead-and-serves-nothing](standby-of-the-last-release-keeps-the-lead-and-serves-nothing.md) | A standby of the last release kept the lead, and served nothing | mended |
-| [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blames its caller if the only host that fits is drained | mended |
+| [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blamed its caller if the only host that fitted was drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | mended |
 | [starting-anew-before-a-restore-brings-a-revoked-token-back](starting-anew-before-a-restore-brings-a-revoked-token-back.md) | Starting anew before a restore brought a revoked token back | mended |
@@ -1002,7 +1003,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [template-beside-a-verdict-service-never-runs](template-beside-a-verdict-service-never-runs.md) | A template beside a verdict service never ran | mended |
 | [template-one-folder-too-deep-passes](template-one-folder-too-deep-passes.md) | A template that lay one folder too deep passed | mended |
 | [temporary-farm-fills-its-disk-with-collected-results](temporary-farm-fills-its-disk-with-collected-results.md) | A temporary farm kept what its caller had, and then waited for disk | mended |
-| [temporary-farm-gives-up-in-a-long-shortage](temporary-farm-gives-up-in-a-long-shortage.md) | A temporary farm gives up in a long shortage of disk | mended |
+| [temporary-farm-gives-up-in-a-long-shortage](temporary-farm-gives-up-in-a-long-shortage.md) | A temporary farm gave up in a long shortage of disk | mended |
 | [temporary-farm-hangs-on-output-that-fills-its-disk](temporary-farm-hangs-on-output-that-fills-its-disk.md) | Output waited for the room that it took itself | mended |
 | [temporary-farm-waits-for-a-lent-file](temporary-farm-waits-for-a-lent-file.md) | A temporary farm waited for ever for a file that it had only been lent | mended |
 | [terminal-deadlocks-on-small-input](terminal-deadlocks-on-small-input.md) | A terminal deadlocked at 4 KiB of input | mended |
@@ -1010,7 +1011,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [thawed-member-stalls-for-seconds](thawed-member-stalls-for-seconds.md) | A thawed member stalled for seconds | mended |
 | [threads-assertions-are-mixed](threads-assertions-are-mixed.md) | Assertions that threads wrote side by side were mixed | mended |
 | [threads-outlive-fatal-signal-during-flush](threads-outlive-fatal-signal-during-flush.md) | Threads ran on after a fatal signal during a flush | mended |
-| [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads still share it (narrowed) | mended |
+| [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads shared it | mended |
 | [three-settings-were-only-read-back](three-settings-were-only-read-back.md) | Three settings that could change a verdict were only read back | mended |
 | [throttle-outlasts-its-end](throttle-outlasts-its-end.md) | A throttle outlasted its end | mended |
 | [time-daemon-cannot-slew](time-daemon-cannot-slew.md) | A time daemon could not slew the date | mended |
@@ -1039,7 +1040,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unix-sockets-in-a-ring-never-close](unix-sockets-in-a-ring-never-close.md) | Unix sockets in a ring never closed | mended |
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
 | [unmounted-reader-on-pre-upgrade-etcd-denies-batches](unmounted-reader-on-pre-upgrade-etcd-denies-batches.md) | With no mount, an etcd from before the upgrade was shown as the farm | mended |
-| [unplanned-mount-at-the-upgrade-hides-a-batch](unplanned-mount-at-the-upgrade-hides-a-batch.md) | A mount that nothing names hides a batch at the first start after the upgrade | mended |
+| [unplanned-mount-at-the-upgrade-hides-a-batch](unplanned-mount-at-the-upgrade-hides-a-batch.md) | A mount that nothing names hid a batch at the first start after the upgrade | mended |
 | [unprivileged-service-cannot-bind-a-low-port](unprivileged-service-cannot-bind-a-low-port.md) | An unprivileged service cannot bind a low port | mended |
 | [unquoted-date-differs-from-compose](unquoted-date-differs-from-compose.md) | An unquoted date reached a program unlike under Compose | mended |
 | [unread-empty-packet-resets-the-peer](unread-empty-packet-resets-the-peer.md) | One unread empty packet made a close reset its peer | mended |

@@ -185,6 +185,14 @@ mod tests {
             prop_assert_eq!(found, Vec::from_iter(objects.iter().map(|nth| OBJECTS[*nth])));
         }
 
+        #[test]
+        fn what_one_thread_writes_alone_is_never_torn(pieces in vec(r#"[{}\[\]":,a1 \n]{1,6}"#, 1..6)) {
+            let mut lines = Lines::default();
+            let add = |piece: &String| lines.add(Writer { process: 1, thread: 1 }, 0, piece.as_bytes());
+            let found = Vec::from_iter(pieces.iter().flat_map(add));
+            prop_assert!(found.into_iter().chain(lines.unfinished().map(|it| it.1)).all(|line| !line.is_torn));
+        }
+
         /// A piece that starts with a brace can leave both readings open. Then the check must be seen to be unread.
         #[test]
         fn a_check_that_a_pool_of_threads_writes_is_never_misread(

@@ -217,16 +217,22 @@ impl ProcessLines {
         let joint = self.joint.take();
         let joint_of = |thread: u32| joint.as_ref().filter(|joint| joint.threads.contains(&thread));
         let stray = || self.by_thread.iter().filter(|(_, open)| !open.line.is_sound());
-        let apart_ns =
-            stray().filter(|(thread, _)| joint_of(**thread).is_none()).map(|(_, open)| open.last_piece.0).max();
+        let apart = stray().filter(|(thread, _)| joint_of(**thread).is_none());
+        let apart = BTreeSet::from_iter(apart.map(|(thread, open)| (open.last_piece.0, *thread)));
+        let apart_ns = apart.last().map(|(at_ns, _)| *at_ns);
         let mixed = joint.as_ref().filter(|joint| joint.has_stray_text || stray().next().is_some());
         // Stray text that fits into the joint line raises no doubt of that line, until something may have ended it.
         let is_joint_torn = mixed.is_some_and(|joint| joint.may_have_ended || apart_ns >= Some(joint.line.began_ns));
-        let stray_ns = apart_ns.max(mixed.map(|joint| joint.last_piece.0));
+        // A line's own flaws say nothing of what siblings wrote.
+        let siblings_stray_ns = |own: u32| {
+            let apart_ns = apart.iter().rfind(|(_, thread)| *thread != own).map(|(at_ns, _)| *at_ns);
+            apart_ns.max(mixed.map(|joint| joint.last_piece.0))
+        };
         let stalled_ns = |(at_ns, _): Stamp| at_ns.saturating_add(STALLED_NS);
         for (thread, Open { mut line, last_piece, .. }) in self.by_thread {
             let joint = joint_of(thread);
-            line.is_torn |= line.is_object() && joint.map_or(stray_ns >= Some(line.began_ns), |_| is_joint_torn);
+            let is_torn = joint.map_or(siblings_stray_ns(thread) >= Some(line.began_ns), |_| is_joint_torn);
+            line.is_torn |= line.is_object() && is_torn;
             match joint {
                 Some(joint) if !line.is_torn => unfinished.push((stalled_ns(joint.last_piece), line)),
                 None if !line.is_torn && line.is_sound() => unfinished.push((stalled_ns(last_piece), line)),
