@@ -7,5 +7,5 @@
   A mapping that can be stored to is a debt. When it ends, the lines that changed are read and the debt is met.
 - **Rejected, by argument:** To refuse the mapping would break sound programs. To compare the file at each call costs its size each time.
 - **Cost:** With such links, each opening for writing resolves them. Not measured.
-- **Not covered:** A link in an image that no program ever follows, a link to a pipe or a terminal, and a mapping made before the file got the name.
+- **Not covered:** A link in an image that no program ever follows, and a mapping made before the file got the name.
 - **Test:** `a_false_assertion_counts_by_any_name_of_its_file_and_through_a_mapping`.

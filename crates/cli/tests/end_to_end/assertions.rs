@@ -539,3 +539,31 @@ fn a_false_assertion_counts_by_any_name_of_its_file_and_through_a_mapping() {
     with_false_always(&scratch, "m", &sound, "", 0);
     assert_eq!(scratch.report("episode")["assertions"][0]["times_true"], 1);
 }
+
+#[test]
+fn an_assertion_counts_once_whatever_kind_of_file_takes_it() {
+    let fifo = "mkfifo sdk.jsonl; cat sdk.jsonl &";
+    let cases = [
+        &format!("{fifo} echo $LINE > sdk.jsonl"),
+        &format!("{fifo} ln sdk.jsonl other; echo $LINE > other"),
+        &format!("{fifo} echo $LINE > draft; busybox cat draft > sdk.jsonl"),
+        &format!("{fifo} echo $LINE | python3 -c 'import os; os.splice(0, 1, 999)' > sdk.jsonl"),
+        "mkfifo log; ln -s log sdk.jsonl; cat log & echo $LINE > log",
+        "ln -s /dev/null sdk.jsonl; echo $LINE >> sdk.jsonl; echo $LINE > /dev/null",
+        "ln -s /dev/stdout sdk.jsonl; echo $LINE >> sdk.jsonl; echo $LINE > /dev/stdout",
+        "ln -s /dev/stdout sdk.jsonl; echo $LINE >> sdk.jsonl | cat",
+        "ln -s /dev/stdout sdk.jsonl; (echo $LINE >> sdk.jsonl; echo $LINE | tee other) >> log",
+        "ln -s /dev/stderr sdk.jsonl; echo $LINE | tee /dev/fd/3 3> sdk.jsonl",
+        "touch sdk.jsonl; mount --bind /dev/null sdk.jsonl; echo $LINE >> sdk.jsonl",
+        "touch log sdk.jsonl; mount --bind log sdk.jsonl; echo $LINE >> log",
+        "touch sdk.jsonl; echo $LINE > log; mount --bind log sdk.jsonl",
+    ];
+    let each = |(nth, case)| {
+        format!("(mkdir /{nth}; cd /{nth}; LINE=$(echo $LINE | sed 's/false/true/; s/@/{nth}/'); {case}; wait)\n")
+    };
+    let scratch = Scratch::new();
+    with_false_always(&scratch, "@", &String::from_iter((10..).zip(cases).map(each)), "", 0);
+    let report = scratch.report("episode");
+    let counts = report["assertions"].as_array().unwrap().iter().map(|it| it["times_true"].as_u64().unwrap());
+    assert_eq!(Vec::from_iter(counts), cases.map(|_| 1), "{}", report["assertions"]);
+}

@@ -8,7 +8,7 @@ use crate::{
     mm::Backing,
     prelude::*,
     sched::{Events, NEVER, WaitQueue},
-    vfs::Anchor,
+    vfs::{Anchor, sdk_files},
 };
 use core::{any::Any, cell::OnceCell};
 use linux_raw_sys::general::{O_ACCMODE, O_CLOEXEC, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY, SEEK_CUR};
@@ -122,6 +122,8 @@ pub struct OpenFile {
     pub anchor: OnceCell<Anchor>,
     /// Whom it signals under `O_ASYNC`.
     pub notifier: OnceCell<Rc<crate::io::Notifier>>,
+    /// What is written through it [counts as assertions](sdk_files).
+    pub is_heard: Cell<bool>,
 }
 
 static OPEN_COUNT: Global<Cell<u64>> = Global::new(Cell::new(0));
@@ -140,7 +142,15 @@ impl Drop for OpenFile {
 impl OpenFile {
     pub fn new(file: Rc<dyn File>, flags: u32) -> Rc<Self> {
         OPEN_COUNT.update(|count| count + 1);
-        Rc::new(Self { file, flags: Cell::new(flags), anchor: OnceCell::new(), notifier: OnceCell::new() })
+        let (anchor, notifier, is_heard) = Default::default();
+        Rc::new(Self { file, flags: Cell::new(flags), anchor, notifier, is_heard })
+    }
+
+    /// Another description that is made from this one, and not from a name.
+    pub fn again(&self, file: Rc<dyn File>, flags: u32) -> Rc<Self> {
+        let new = Self::new(file, flags);
+        new.is_heard.set(self.is_heard.get());
+        new
     }
 
     pub fn has_flag(&self, flag: u32) -> bool {
@@ -170,7 +180,20 @@ impl OpenFile {
     }
 
     pub fn write(&self, offset: Option<u64>, from: &mut Reader) -> Result {
-        if self.is_writable() { self.file.write(self, offset, from) } else { Err(self.wrong_way(offset)) }
+        if !self.is_writable() {
+            return Err(self.wrong_way(offset));
+        }
+        let heard = self.is_heard.get().then(|| from.clone());
+        let count = self.file.write(self, offset, from)?;
+        heard.into_iter().for_each(|from| sdk_files::note_sent(from, count));
+        Ok(count)
+    }
+
+    /// Sees the bytes that go into a pipe with no write.
+    pub fn note_spliced(&self, bytes: &[u8]) {
+        if self.is_heard.get() {
+            sdk_files::note_sent(Reader::kernel(bytes), bytes.len());
+        }
     }
 
     /// The error for a transfer that the access mode forbids. Linux first asks whether there are positions.

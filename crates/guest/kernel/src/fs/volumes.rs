@@ -153,6 +153,7 @@ fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
     let mode = if mount.root.inode().is_directory() { S_IFDIR | 0o755 } else { S_IFREG | 0o644 };
     let kept = KEPT_FILES.map(|path| Some((path, find_as_kernel(path.as_bytes()).ok()?)));
     initial_namespace().stack(&mount, make(&root(), wanted.path.as_bytes(), mode, DANGLING_LINKS)?)?;
+    vfs::sdk_files::note_mounted(&mount.root())?;
     if find_as_kernel(b"/run").is_ok_and(|run| run.is(&mount.root())) {
         run::show_own_folders();
     }

@@ -232,8 +232,8 @@ impl Pipe {
         self.readers.hold(|| sink(&self.peek(most))).inspect(|&taken| self.consume(taken))
     }
 
-    /// Copies its first pages to another pipe, or moves them. Only a page that is moved whole takes later writes.
-    pub(super) fn pass_on(&self, to: &Self, most: usize, deadline_ns: u64, moves: bool) -> Result {
+    /// Copies its first pages to another pipe, or moves them, and gives their bytes. Only a page that is moved whole takes later writes.
+    pub(super) fn pass_on(&self, to: &Self, most: usize, deadline_ns: u64, moves: bool) -> Result<Vec<u8>> {
         while self.await_data(deadline_ns)? > 0 {
             let free = to.await_pages(1, deadline_ns)?;
             // Another reader may have come during the wait for room.
@@ -245,12 +245,13 @@ impl Pipe {
                     Some(Page { len, room: if moves && len == page.len { page.room } else { 0 }, ..*page })
                 };
                 let pages: Vec<_> = self.pages.borrow().iter().take(free).map_while(clip).collect();
-                to.push(&self.peek(most - left), pages);
-                self.consume(if moves { most - left } else { 0 });
-                return Ok(most - left);
+                let bytes = self.peek(most - left);
+                to.push(&bytes, pages);
+                self.consume(if moves { bytes.len() } else { 0 });
+                return Ok(bytes);
             }
         }
-        Ok(0)
+        Ok(Vec::new())
     }
 
     pub(super) fn read(&self, to: &mut Writer, deadline_ns: u64) -> Result {
@@ -409,12 +410,16 @@ pub fn reopen(open: &OpenFile, flags: u32) -> Option<Rc<dyn File>> {
 
 /// The pipe behind a name on the disk.
 #[derive(Default)]
-pub struct Fifo(Rc<Pipe>);
+pub struct Fifo {
+    pipe: Rc<Pipe>,
+    /// Its lines [count as assertions](crate::vfs::sdk_files).
+    pub is_heard: Cell<bool>,
+}
 
 impl Fifo {
     /// Opens an end, and waits for the other unless `flags` say otherwise.
     pub fn open(&self, flags: u32) -> Result<Rc<dyn File>> {
-        let (pipe, access, may_wait) = (&self.0, flags & O_ACCMODE, flags & O_NONBLOCK == 0);
+        let (pipe, access, may_wait) = (&self.pipe, flags & O_ACCMODE, flags & O_NONBLOCK == 0);
         let others = match access {
             O_RDONLY => &pipe.writers,
             O_WRONLY if !may_wait && pipe.readers.open.get() == 0 => return Err(Errno::ENXIO),

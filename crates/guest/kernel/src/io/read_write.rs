@@ -77,7 +77,7 @@ pub(super) fn with_flags(thread: &Thread, fd: i32, offset: i64, flags: u32) -> R
     let added = [(RWF_DSYNC, O_DSYNC), (RWF_SYNC, O_SYNC), (RWF_APPEND, O_APPEND), (RWF_NOWAIT, O_NONBLOCK)]
         .iter()
         .fold(0, |added, &(asked, flag)| if flags & asked != 0 { added | flag } else { added });
-    Ok((if added == 0 { open } else { OpenFile::new(open.file.clone(), open.flags.get() | added) }, offset))
+    Ok((if added == 0 { open } else { open.again(open.file.clone(), open.flags.get() | added) }, offset))
 }
 
 /// The offset's high word, `_high`, is unused on a 64-bit machine.

@@ -82,7 +82,7 @@ fn sendfile(thread: &Thread, to: i32, from: i32, offset: Ptr<i64>, len: usize) -
         return Err(Errno::EINVAL);
     }
     match to.pipe()? {
-        Some(pipe) if from.pipe()?.is_none() => fill(&from, &pipe, len, to.open.deadline_ns()),
+        Some(pipe) if from.pipe()?.is_none() => fill(&from, &to, &pipe, len, to.open.deadline_ns()),
         _ => copy(&from, &to, len),
     }
 }
@@ -124,7 +124,7 @@ fn deadline_ns(flags: u32, ends: &[&OpenFile]) -> Result<u64> {
 }
 
 /// Reads once from a file into a pipe.
-fn fill(from: &Side, pipe: &pipe::Pipe, len: usize, deadline_ns: u64) -> Result {
+fn fill(from: &Side, to: &Side, pipe: &pipe::Pipe, len: usize, deadline_ns: u64) -> Result {
     let open = match deadline_ns == 0 && from.open.file.heeds_nonblocking_splice() {
         true => OpenFile::new(from.open.file.clone(), from.open.flags.get() | O_NONBLOCK),
         false => from.open.clone(),
@@ -134,6 +134,7 @@ fn fill(from: &Side, pipe: &pipe::Pipe, len: usize, deadline_ns: u64) -> Result 
         let mut buffer = vec![0; len.min(room)];
         let read = open.read(from.offset, &mut Writer::kernel(&mut buffer))?;
         buffer.truncate(read);
+        to.open.note_spliced(&buffer);
         Ok(buffer)
     })?;
     from.advance(read).map(|()| read)
@@ -153,8 +154,11 @@ fn drain(pipe: &pipe::Pipe, to: &Side, len: usize, deadline_ns: u64) -> Result {
 }
 
 /// Copies or moves from one pipe to another.
-fn pass_on(from: &Rc<pipe::Pipe>, to: &Rc<pipe::Pipe>, len: usize, deadline_ns: u64, moves: bool) -> Result {
-    if Rc::ptr_eq(from, to) { Err(Errno::EINVAL) } else { from.pass_on(to, len, deadline_ns, moves) }
+fn pass_on(from: &Rc<pipe::Pipe>, to: &Side, len: usize, deadline_ns: u64, moves: bool) -> Result {
+    let target = to.pipe()?.filter(|target| !Rc::ptr_eq(from, target)).ok_or(Errno::EINVAL)?;
+    let bytes = from.pass_on(&target, len, deadline_ns, moves)?;
+    to.open.note_spliced(&bytes);
+    Ok(bytes.len())
 }
 
 fn splice(thread: &Thread, from: i32, from_at: Ptr<i64>, to: i32, to_at: Ptr<i64>, len: usize, flags: u32) -> Result {
@@ -164,12 +168,12 @@ fn splice(thread: &Thread, from: i32, from_at: Ptr<i64>, to: i32, to_at: Ptr<i64
     let from = Side::new(thread, from, from_at, OpenFile::is_readable)?;
     let to = Side::new(thread, to, to_at, OpenFile::is_writable)?;
     match (from.pipe()?, to.pipe()?) {
-        (Some(source), Some(target)) => {
+        (Some(source), Some(_)) => {
             let deadline_ns = deadline_ns(flags, &[&from.open, &to.open])?;
-            pass_on(&source, &target, len, deadline_ns, true)
+            pass_on(&source, &to, len, deadline_ns, true)
         }
         (Some(source), None) => drain(&source, &to, len, deadline_ns(flags, &[&from.open])?),
-        (None, Some(target)) => fill(&from, &target, len, deadline_ns(flags, &[&to.open])?),
+        (None, Some(target)) => fill(&from, &to, &target, len, deadline_ns(flags, &[&to.open])?),
         (None, None) => Err(Errno::EINVAL),
     }
 }
@@ -180,8 +184,8 @@ fn tee(thread: &Thread, from: i32, to: i32, len: usize, flags: u32) -> Result {
     }
     let from = Side::new(thread, from, Ptr::NULL, OpenFile::is_readable)?;
     let to = Side::new(thread, to, Ptr::NULL, OpenFile::is_writable)?;
-    let (source, target) = from.pipe()?.zip(to.pipe()?).ok_or(Errno::EINVAL)?;
-    pass_on(&source, &target, len, deadline_ns(flags, &[&from.open, &to.open])?, false)
+    let source = from.pipe()?.ok_or(Errno::EINVAL)?;
+    pass_on(&source, &to, len, deadline_ns(flags, &[&from.open, &to.open])?, false)
 }
 
 fn vmsplice(thread: &Thread, fd: i32, vectors: Ptr<IoVec>, count: usize, flags: u32) -> Result {
@@ -191,5 +195,5 @@ fn vmsplice(thread: &Thread, fd: i32, vectors: Ptr<IoVec>, count: usize, flags: 
         return pipe.read(&mut Writer::vectored(vectors, count)?, deadline_ns);
     }
     let mut from = Reader::vectored(vectors, count)?;
-    pipe.fill(deadline_ns, |room| from.read_vec(room))
+    pipe.fill(deadline_ns, |room| from.read_vec(room).inspect(|bytes| open.note_spliced(bytes)))
 }

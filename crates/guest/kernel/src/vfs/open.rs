@@ -60,6 +60,13 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
     if has(__O_TMPFILE) {
         return open_path(create_unnamed(&walk, &found, mode, !has(O_EXCL))?, flags);
     }
+    let open_found = || {
+        let open = open_path(found.clone(), flags)?;
+        if open.is_writable() {
+            super::sdk_files::note_opened(&walk, &found, &open);
+        }
+        Ok(open)
+    };
     if !is_new && !has(O_PATH) {
         check(&walk, &found, flags)?;
         break_leases(found.dentry.own_inode(), has(O_ACCMODE | O_TRUNC), !has(O_NONBLOCK))?;
@@ -69,12 +76,12 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
         let inode = found.inode();
         if let Some(file) = inode.regular().filter(|_| has(O_TRUNC)) {
             file.resize(inode, 0)?;
-            let open = open_path(found.clone(), flags);
+            let open = open_found();
             handle::note_modified(&found);
             return open;
         }
     }
-    open_path(found, flags)
+    open_found()
 }
 
 fn require_full_use(walk: &Walk, found: &Path) -> Result<()> {
@@ -148,7 +155,7 @@ fn check(walk: &Walk, found: &Path, flags: u32) -> Result<()> {
 
 /// Opens what is at a place, with no permission check.
 pub fn open_path(path: Path, flags: u32) -> Result<Rc<OpenFile>> {
-    if flags & O_ACCMODE != O_RDONLY && path.inode().regular().is_some() {
+    if flags & O_ACCMODE != O_RDONLY && matches!(path.inode().body, Body::Regular(_) | Body::Fifo(_)) {
         super::sdk_files::note_used(&path);
     }
     let inode = path.inode();
@@ -176,7 +183,7 @@ fn reopen(open: &OpenFile, flags: u32) -> Result<Rc<OpenFile>> {
     if open.file.stat()?.mode & S_IFMT != S_IFIFO {
         return Err(Errno::ENXIO);
     }
-    Ok(OpenFile::new(pipe::reopen(open, flags).unwrap_or_else(|| open.file.clone()), flags & !PASSING_FLAGS))
+    Ok(open.again(pipe::reopen(open, flags).unwrap_or_else(|| open.file.clone()), flags & !PASSING_FLAGS))
 }
 
 /// Opens a program to run. The `AT_` flags are those of `execveat`.

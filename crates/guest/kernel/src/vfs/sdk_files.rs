@@ -1,14 +1,22 @@
-//! Plain files whose lines count as assertions.
+//! Files whose lines count as assertions.
 //!
 //! No rule can know every folder that a program takes for `ANTITHESIS_OUTPUT_DIR`. So a file to which one of the SDKs' names has
-//! led, in any folder, is heard for as long as it lives, by whatever name it is written.
+//! led, in any folder, is heard for as long as it lives, by whatever name it is written. A device or a standard output has other
+//! uses too, so only what is opened by such a name is heard there.
 
 use super::{
     Last, Path, Walk,
     tree::{Body, Inode},
 };
-use crate::{fs::lockstep::wants_voidstar, machine, prelude::*, process};
+use crate::{
+    file::OpenFile,
+    fs::lockstep::{takes_assertions, wants_voidstar},
+    machine,
+    prelude::*,
+    process,
+};
 use core::ops::Range;
+use linux_raw_sys::general::RESOLVE_NO_MAGICLINKS;
 use lockstep_device::{
     layout::MAX_CHUNK_BYTES,
     sdk::FALLBACK_FILES,
@@ -33,39 +41,56 @@ struct Mapped {
 }
 
 /// Or is mounted at such a name.
-fn has_sdks_name(path: &Path) -> bool {
+fn is_named(path: &Path) -> bool {
     let beneath = |path: &Path| path.is_mount_root().then(|| path.mount.point())?;
     core::iter::successors(Some(path.clone()), beneath)
         .any(|it| it.dentry.has_name(|name| FALLBACK_FILES.contains(&name)))
-        && process::try_current().is_some()
         && wants_voidstar(&machine::boot())
 }
 
+/// A look from outside changes nothing.
+fn has_sdks_name(path: &Path) -> bool {
+    process::try_current().is_some() && is_named(path)
+}
+
+fn mark(inode: &Inode) -> Option<&Cell<bool>> {
+    match &inode.body {
+        Body::Fifo(fifo) => Some(&fifo.is_heard),
+        _ => inode.regular().map(|file| &file.is_heard),
+    }
+}
+
 fn is_heard(inode: &Inode) -> bool {
-    inode.regular().is_some_and(|file| file.is_heard.get())
+    mark(inode).is_some_and(Cell::get)
 }
 
 /// Says whether it was not heard before.
 fn begin_to_hear(inode: &Inode) -> bool {
-    inode.regular().is_some_and(|file| !file.is_heard.replace(true))
+    mark(inode).is_some_and(|mark| !mark.replace(true))
 }
 
-pub(super) fn note_link(walk: &Walk, link: &Path) {
+/// Says whether it has such a name.
+pub(super) fn note_link(walk: &Walk, link: &Path) -> bool {
     let may_lead_to_file =
         || matches!(&link.inode().body, Body::Symlink(target) if !target.ends_with(b"/lockstep/assertions"));
-    if has_sdks_name(link) && may_lead_to_file() {
+    let is_sdks = has_sdks_name(link);
+    if is_sdks && may_lead_to_file() {
         let (mut links, path) = (LINKS.borrow_mut(), link.spell(walk.root()));
         links.retain(|known| *known != path);
         links.push_front(path);
         links.truncate(MAX_LINKS);
     }
+    is_sdks
 }
 
 fn targets_of_links() -> impl Iterator<Item = Path> {
     let links = LINKS.borrow().clone();
     links.into_iter().rev().filter(|_| process::try_current().is_some()).filter_map(|link| {
         let mut walk = Walk::current().without_stand_ins();
-        walk.resolve(&walk.root().clone(), &link, true).ok()
+        let root = walk.root().clone();
+        // `/dev/stdout` is another file for each process.
+        walk.limit(RESOLVE_NO_MAGICLINKS, &root);
+        walk.resolve(&root, &link, true).ok()
     })
 }
 
@@ -73,6 +98,19 @@ fn targets_of_links() -> impl Iterator<Item = Path> {
 pub(super) fn note_used(file: &Path) {
     note_name(file);
     targets_of_links().for_each(|path| _ = begin_to_hear(path.inode()));
+}
+
+/// Sees what a walk has opened. A plain file that is heard, and the file of assertions, tell of their writes themselves.
+pub(super) fn note_opened(walk: &Walk, file: &Path, open: &OpenFile) {
+    let inode = file.inode();
+    let is_wanted =
+        if is_heard(inode) { inode.regular().is_none() } else { walk.has_met_sdks_link || has_sdks_name(file) };
+    open.is_heard.update(|before| before || is_wanted && !takes_assertions(file));
+}
+
+/// Sees each new mount of a part of a volume. As with a link, what a program has led the name to counts whole.
+pub fn note_mounted(file: &Path) -> Result<()> {
+    if is_named(file) && begin_to_hear(file.inode()) { note_written(file.inode(), 0..u64::MAX) } else { Ok(()) }
 }
 
 /// Comes before each write too, since another member may have renamed the file on a shared volume.
@@ -86,7 +124,7 @@ pub(super) fn note_name(file: &Path) {
 pub(super) fn note_named(walk: &Walk, Last { folder, name, .. }: &Last) -> Result<()> {
     let named = FALLBACK_FILES.contains(&&**name).then(|| folder.child(name).ok()?).flatten();
     let named = named.filter(has_sdks_name);
-    named.iter().for_each(|link| note_link(walk, link));
+    named.iter().for_each(|link| _ = note_link(walk, link));
     let mut new = named.into_iter().chain(targets_of_links()).filter(|path| begin_to_hear(path.inode()));
     new.try_for_each(|path| note_written(path.inode(), 0..u64::MAX))
 }
@@ -101,6 +139,18 @@ pub(super) fn note_written(inode: &Inode, part: Range<u64>) -> Result<()> {
         machine::report_assertions(&mut Reader::kernel(&bytes))?;
     }
     Ok(())
+}
+
+/// Reports the first bytes of a write, which an opening that is heard has taken.
+#[cold]
+pub fn note_sent(mut from: Reader, count: usize) {
+    let end = from.done() + count;
+    while process::try_current().is_some()
+        && let Ok(bytes) = from.read_vec((end - from.done()).min(MAX_CHUNK_BYTES))
+        && !bytes.is_empty()
+    {
+        _ = machine::report_assertions(&mut Reader::kernel(&bytes));
+    }
 }
 
 fn read(inode: &Inode, part: Range<u64>) -> Result<Vec<u8>> {

@@ -26,6 +26,8 @@ pub struct Walk {
     links: u32,
     /// Whether the SDKs' paths may lead out of the tree.
     sees_stand_ins: bool,
+    /// The path has ended in a link that has one of the SDKs' names.
+    pub(super) has_met_sdks_link: bool,
 }
 
 /// A path resolved up to its last component, which may not exist.
@@ -46,7 +48,7 @@ impl Last {
 
 impl Walk {
     pub fn new(root: Path, who: Credentials) -> Self {
-        Self { root, who, limits: 0, links: 0, sees_stand_ins: true }
+        Self { root, who, limits: 0, links: 0, sees_stand_ins: true, has_met_sdks_link: false }
     }
 
     /// A walk by the calling thread.
@@ -117,11 +119,13 @@ impl Walk {
         };
         let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
         let last = names.next_back().unwrap_or_default();
+        let has_met_sdks_link = self.has_met_sdks_link;
         for name in names {
             let rest = || &path[name.as_ptr().addr() - path.as_ptr().addr()..];
             let found = self.step(&folder, name)?.ok_or_else(|| not_found(&folder, rest()))?;
             folder = self.follow(&folder, found)?;
         }
+        self.has_met_sdks_link = has_met_sdks_link;
         Ok((folder, last, path.ends_with(b"/")))
     }
 
@@ -166,7 +170,7 @@ impl Walk {
         self.who.require_may_follow(link)?;
         self.links += 1;
         link.note_accessed();
-        super::sdk_files::note_link(self, link);
+        self.has_met_sdks_link |= super::sdk_files::note_link(self, link);
         let is_forbidden = self.limits & RESOLVE_NO_SYMLINKS != 0 || link.mount.has(Flags::NO_SYMLINKS);
         if self.links > MAX_LINKS || is_forbidden { Err(Errno::ELOOP) } else { Ok(()) }
     }

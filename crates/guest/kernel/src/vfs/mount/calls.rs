@@ -61,7 +61,10 @@ fn mount(thread: &Thread, source: Addr, target: Addr, kind: Addr, bits: u32, dat
             let options = if has(MS_BIND) { None } else { Some(Options::parse(options()?)) };
             remount(&*namespace.mount_at(&target)?, bits, options).map(|()| namespace.changes.announce())
         }
-        () if has(MS_BIND) => namespace.bind(&source_path()?, target, has(MS_REC)),
+        () if has(MS_BIND) => {
+            namespace.bind(&source_path()?, target.clone(), has(MS_REC))?;
+            crate::vfs::sdk_files::note_mounted(&target.topmost())
+        }
         () if has(PROPAGATIONS) => set_propagation(&namespace.mount_at(&target)?, bits),
         () if has(MS_MOVE) => namespace.move_mount(&source_path()?, target),
         () => {
