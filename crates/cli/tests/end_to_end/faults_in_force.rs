@@ -231,3 +231,34 @@ fn a_line_that_was_cut_before_a_pipe_is_not_obeyed() {
         assert_eq!(listed(&scratch, "faults", "action").len(), usize::from(acts), "{script}");
     }
 }
+
+#[test]
+fn a_cut_line_is_followed_through_filters_and_sockets_to_any_member() {
+    let relay = r#"import socket, subprocess, sys
+if sys.argv[1] == 'pair':
+    ours, theirs = socket.socketpair()
+    subprocess.Popen('cat', stdout=theirs); theirs.close()
+else:
+    ours, _ = socket.create_server(('', 99)).accept()
+text = ours.makefile().read()
+with open('/run/lockstep/fault', 'w') as file: file.write(sys.argv[2] if sys.argv[2:] else text)"#;
+    let (half, whole) = ("sh -c 'printf \"$0\"; kill -9 $$' \"$L\"", "printf \"$L\"");
+    let scratch = Scratch::new();
+    for (script, own, acts) in [
+        (format!("{half} | grep kill | tee $F"), "", false),
+        (format!("L=\"do: $L\"; {half} | cut -d: -f2 | cat > $F"), "", false),
+        (format!("{half} | python3 -c \"$0\" pair"), "", false),
+        (format!("{half} > /dev/tcp/relay/99"), "", false),
+        (format!("{half} | grep kill > /dev/tcp/relay/99"), "", false),
+        (format!("{whole} > /dev/tcp/relay/99"), "", true),
+        (format!("L='said \"no\"'; {half} > /dev/tcp/relay/99"), "'kill = \"s\"'", true),
+    ] {
+        let script = format!("F=/run/lockstep/fault L='kill = \"s\"'; sleep 1; {script}; sleep 1");
+        let members = verdict_member("m", &["bash", "-c", &script, relay])
+            + &member("s", &["sleep", "99"])
+            + &member("relay", &["sh", "-c", &format!("python3 -c \"$0\" port {own}"), relay]);
+        scratch.run(&format!("guest_faults = true\ncomputing = 'free'\n{members}"), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], if acts { "pass" } else { "incomplete" }, "{script}");
+        assert_eq!(listed(&scratch, "faults", "action").len(), usize::from(acts), "{script}");
+    }
+}

@@ -111,6 +111,8 @@ pub enum ToGuest<'a> {
     Close { channel: u64 },
     /// Starts the command, which was held back or has ended.
     Start,
+    /// Another member's [`News::Cut`].
+    Cut { ends: [u64; 2], tail: &'a [u8] },
     /// Asks for [`News::Tests`].
     ListTests,
     /// Runs a test command, and answers with [`News::TestEnded`].

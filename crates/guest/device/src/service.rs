@@ -121,7 +121,15 @@ pub enum News {
     NoJob,
     /// This has begun to hold, or has ended. Only its own part hears of it.
     Doubt(Doubt, bool),
+    /// A writer's failure has cut a line after these bytes, on its way from the first end of a connection to the second.
+    Cut {
+        ends: [u64; 2],
+        tail: Vec<u8>,
+    },
 }
+
+/// How much of the end of a line that was cut is known.
+pub const CUT_TAIL_BYTES: usize = 16;
 
 /// Something that a kernel cannot judge, and that may hide a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use super::cuts::LastWrite;
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
+    process,
     sched::{Events, NEVER, Turn, WaitQueue, surcharge},
     signal,
     system::Buffered,
@@ -39,6 +40,8 @@ pub struct Pipe {
     /// A write with no reader fails with no `SIGPIPE`.
     never_signals: Cell<bool>,
     last_write: LastWrite,
+    /// The process that made it can learn how its child ended, and so answers for what it does with a cut line.
+    maker: Cell<u32>,
 }
 
 /// Those who wait for a splice to let go of any pipe, which is rare.
@@ -82,9 +85,23 @@ impl Side {
 
 impl Default for Pipe {
     fn default() -> Self {
-        let (bytes, pages, buffered, user, readers, writers, queue, never_signals, last_write) = Default::default();
+        let (bytes, pages, buffered, user, readers, writers, queue, never_signals, last_write, maker) =
+            Default::default();
         let (capacity, inode) = (Cell::new(DEFAULT_CAPACITY), new_inode_number());
-        Self { bytes, pages, buffered, capacity, user, readers, writers, inode, queue, never_signals, last_write }
+        Self {
+            bytes,
+            pages,
+            buffered,
+            capacity,
+            user,
+            readers,
+            writers,
+            inode,
+            queue,
+            never_signals,
+            last_write,
+            maker,
+        }
     }
 }
 
@@ -167,7 +184,10 @@ impl Pipe {
             0 if self.writers.open.get() > 0 => Err(Errno::EAGAIN),
             len => Ok(len),
         })
-        .inspect(|len| self.last_write.note_read(*len == 0))
+        .inspect(|len| {
+            let reader = process::try_current().filter(|it| it.process.pid != self.maker.get());
+            reader.inspect(|it| it.process.cuts.note_input(self.last_write.cut(*len == 0), false));
+        })
     }
 
     /// Waits until at least this many pages are free, and gives how many are.
@@ -470,7 +490,7 @@ fn create(thread: &Thread, to: Ptr<[i32; 2]>, flags: u32) -> Result<()> {
     }
     let (files, ends) = (thread.files(), pair(flags & O_NONBLOCK));
     ends[1].flags.update(|own| own | flags & O_DIRECT);
-    of(&ends[0]).inspect(|pipe| pipe.last_write.maker.set(thread.process.pid));
+    of(&ends[0]).inspect(|pipe| pipe.maker.set(thread.process.pid));
     let who = thread.credentials();
     of(&ends[0]).filter(|_| !who.can(CAP_SYS_RESOURCE)).inspect(|pipe| pipe.count_against(who.uid.real));
     let fds = ends.map(|end| files.install(end, flags & O_CLOEXEC != 0));

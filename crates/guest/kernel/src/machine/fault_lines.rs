@@ -34,10 +34,14 @@ impl FaultLines {
         }
         bytes.extend(from.read_vec(len)?);
         let writer = process::try_current().map(|thread| thread.process.cuts.clone());
-        let is_cut = writer.as_ref().is_some_and(|writer| writer.has_ended_cut_input(&bytes));
-        bytes.truncate(bytes.len() - usize::from(is_cut));
         let ended = bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1);
-        request_faults(&bytes[..ended])?;
+        for line in bytes[..ended].split(|byte| *byte == b'\n') {
+            match &writer {
+                // It is set aside, where nothing ends it.
+                Some(writer) if writer.is_cut_input(line) => Self::default().hold(line),
+                _ => request_faults(line)?,
+            }
+        }
         self.hold(bytes[ended..].trim_ascii_start());
         self.last_writer.replace(writer);
         Ok(len)

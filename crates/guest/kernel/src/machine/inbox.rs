@@ -208,6 +208,7 @@ fn obey(message: ToGuest) {
             command::crash(relaunch);
         }
         ToGuest::Start => command::start(),
+        ToGuest::Cut { ends, tail } => _ = net::hear_cut(ends, tail),
         ToGuest::ListTests => super::service::list_tests(),
         ToGuest::RunTest { id, name } => super::service::run_test(id, name.to_owned()),
         ToGuest::KillTests => super::service::kill_tests(),

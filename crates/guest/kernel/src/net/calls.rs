@@ -97,6 +97,7 @@ fn accept4(thread: &Thread, fd: i32, address: Addr, len: Ptr<i32>, flags: u32) -
 
 fn shutdown(thread: &Thread, fd: i32, how: u32) -> Result<()> {
     let (_, socket) = find(thread, fd)?;
+    socket.tell_of_cut(how != SHUT_RD);
     if how > SHUT_RDWR { Err(Errno::EINVAL) } else { socket.family.shutdown(how != SHUT_WR, how != SHUT_RD) }
 }
 

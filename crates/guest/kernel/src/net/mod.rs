@@ -3,6 +3,7 @@
 mod address;
 mod calls;
 mod control;
+mod cuts;
 mod inet;
 mod interfaces;
 mod message;
@@ -14,6 +15,7 @@ mod sock_diag;
 mod socket;
 mod unix;
 
+pub use cuts::hear_cut;
 pub use netlink::Cookie;
 pub use network::{Network, flush, is_sending, power_off, quiet_acks, receive, reseed};
 pub use proc_files::PROC_FILES;

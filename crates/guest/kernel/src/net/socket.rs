@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
+    io::cuts::LastWrite,
     ns::{self, NetNamespace},
     prelude::*,
     process,
@@ -130,6 +131,11 @@ pub trait SocketFamily: Any {
         Err(Errno::EOPNOTSUPP)
     }
 
+    /// Numbers for this end of a connection and the other, which both ends agree on. They outlast the other's close.
+    fn ends(&self) -> Option<[u64; 2]> {
+        None
+    }
+
     fn is_listening(&self) -> bool {
         false
     }
@@ -173,6 +179,7 @@ pub struct SocketFile {
     last_arrival_ns: Cell<Option<u64>>,
     /// An error that a call has met and left for the next, since it had something else to report.
     kept_error: Cell<Option<Errno>>,
+    pub(super) last_write: LastWrite,
 }
 
 /// A call with a time-out is never restarted after a signal or a stop.
@@ -182,7 +189,8 @@ fn unless_timed(error: Errno, deadline_ns: u64) -> Errno {
 
 impl SocketFile {
     pub fn new(common: Rc<Common>, family: Rc<dyn SocketFamily>) -> Rc<Self> {
-        Rc::new(Self { common, family, last_arrival_ns: Cell::new(None), kept_error: Cell::new(None) })
+        let (last_arrival_ns, kept_error, last_write) = Default::default();
+        Rc::new(Self { common, family, last_arrival_ns, kept_error, last_write })
     }
 
     pub fn keep_error(&self, error: Errno) {
@@ -254,7 +262,14 @@ impl SocketFile {
         }
     }
 
-    pub fn send(&self, open: &OpenFile, mut message: Outgoing, data: &mut Reader) -> Result {
+    pub fn send(&self, open: &OpenFile, message: Outgoing, data: &mut Reader) -> Result {
+        let sent = self.may_carry_faults().then(|| data.clone());
+        let count = self.send_waiting(open, message, data)?;
+        sent.into_iter().for_each(|data| self.note_sent(data, count));
+        Ok(count)
+    }
+
+    fn send_waiting(&self, open: &OpenFile, mut message: Outgoing, data: &mut Reader) -> Result {
         let kind = self.common.kind.kind;
         if message.flags & MSG_OOB != 0 {
             return Err(if kind == SOCK_STREAM { urgent_data() } else { Errno::EOPNOTSUPP });
@@ -299,6 +314,12 @@ impl SocketFile {
     }
 
     pub fn receive(&self, open: &OpenFile, flags: u32, data: &mut Writer) -> Result<Incoming> {
+        let received = self.receive_waiting(open, flags, data);
+        self.note_read();
+        received
+    }
+
+    fn receive_waiting(&self, open: &OpenFile, flags: u32, data: &mut Writer) -> Result<Incoming> {
         let stream = self.common.kind.kind == SOCK_STREAM;
         if flags & MSG_ERRQUEUE != 0 {
             return self.family.receive_error(data).map(|message| self.stamped(message));

@@ -17,7 +17,7 @@ use crate::{
     sched::{self, Events, clock, surcharge},
     time::deadline_after,
 };
-use core::net::SocketAddr;
+use core::net::{IpAddr, SocketAddr};
 use linux_raw_sys::{
     general::{CAP_NET_BIND_SERVICE, CAP_NET_RAW},
     net::*,
@@ -210,6 +210,15 @@ impl SocketFamily for Inet {
 
     fn local_address(&self) -> Address {
         self.encode(self.stack().summary(self.id).local)
+    }
+
+    fn ends(&self) -> Option<[u64; 2]> {
+        let number = |end: SocketAddr| match end.ip().to_canonical() {
+            IpAddr::V4(ip) => u64::from(end.port()) << 48 | u64::from(ip.to_bits()),
+            IpAddr::V6(ip) => u64::from(end.port()) << 48 | u64::from(ip.to_bits() as u32),
+        };
+        let summary = self.stack().summary(self.id);
+        Some([summary.local, summary.peer?].map(number))
     }
 
     fn peer_address(&self) -> Result<Address> {

@@ -53,6 +53,7 @@ pub struct Unix {
     waiting: RefCell<BTreeMap<u64, Weak<Unix>>>,
     /// A listener keeps its own here, for those who connect.
     peer_credentials: RefCell<Option<Credentials>>,
+    peer_inode: Cell<u64>,
     read_shut: Cell<bool>,
     write_shut: Cell<bool>,
     error: Cell<Option<Errno>>,
@@ -109,6 +110,7 @@ impl Unix {
                 most_datagrams,
                 waiting,
                 peer_credentials,
+                peer_inode: Cell::new(0),
                 read_shut,
                 write_shut,
                 error,
@@ -131,6 +133,7 @@ impl Unix {
     fn join(&self, peer: &Self, credentials: Option<Credentials>) {
         self.role.replace(Role::Connected(peer.this.clone(), peer.name.clone()));
         self.peer_credentials.replace(credentials);
+        self.peer_inode.set(peer.common.inode);
     }
 
     /// `None` if not connected, and `Some(None)` if the peer has closed.
@@ -289,6 +292,10 @@ impl SocketFamily for Unix {
 
     fn local_address(&self) -> Address {
         address::build(AF_UNIX, &[&self.name.borrow()])
+    }
+
+    fn ends(&self) -> Option<[u64; 2]> {
+        Some([self.common.inode, self.peer_inode.get()])
     }
 
     fn peer_address(&self) -> Result<Address> {

@@ -3,7 +3,7 @@
 use lockstep_device::{
     FromGuest, decode,
     layout::{MAX_CHUNK_BYTES, MAX_FAULT_BYTES, MAX_PACKET_BYTES, MAX_RELAY_BYTES, MAX_RESULT_PATH_BYTES},
-    service::News,
+    service::{CUT_TAIL_BYTES, News},
 };
 use lockstep_record::{MemberRecord, MissingFile};
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -30,6 +30,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
             (names.iter().map(|it| it.len() + 1).sum(), MAX_CHUNK_BYTES)
         }
         FromGuest::News { news: News::Resumed(ref name), .. } => (name.len(), MAX_TEXT_BYTES),
+        FromGuest::News { news: News::Cut { ref tail, .. }, .. } => (tail.len(), CUT_TAIL_BYTES),
         FromGuest::Fault { line, .. } => (line.len(), MAX_FAULT_BYTES),
         FromGuest::ForPeer { bytes, .. } => (bytes.len(), MAX_FAULT_BYTES),
         FromGuest::ChannelFile { path, .. } => (path.len(), MAX_RESULT_PATH_BYTES),

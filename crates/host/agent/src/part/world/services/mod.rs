@@ -73,7 +73,9 @@ impl World {
         if let News::Doubt(doubt, holds) = news {
             self.hear_doubt(slot, doubt, holds, at_ns);
             return Vec::new();
-        } else if !self.services.are_used() && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_)) {
+        } else if !self.services.are_used()
+            && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_) | News::Cut { .. })
+        {
             return Vec::new();
         }
         let (member, failure) = (self.members[slot].record.index, self.judge_test(slot, at_ns, &news));
@@ -94,6 +96,11 @@ impl World {
                     Event::Resumed { process, at_ns: now_ns.saturating_sub(self.switch.reach_ns()) },
                     now_ns,
                 );
+            }
+            News::Cut { ends, ref tail } => {
+                for other in (0..self.lives.len() as u16).filter(|other| *other != member) {
+                    self.order(other, now_ns, &ToGuest::Cut { ends, tail });
+                }
             }
             _ if !self.services.are_used() => {}
             News::SetupComplete => self.complete_setup(now_ns),
