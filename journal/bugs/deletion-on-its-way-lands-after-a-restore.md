@@ -10,7 +10,7 @@
 
 **Test.** `a_deletion_that_lands_late_takes_nothing_that_is_restored`.
 
-**Cost and limits.** Such a restore keeps the farm down for 34 s in place of 4. This narrows the hole and does not close it: a request that is held for longer still deletes, and a second restore brings its objects back.
+**Cost and limits.** Such a restore keeps the farm down for 34 s in place of 4. This narrows the hole and does not close it: [twins do](deletion-that-is-held-up-outlasts-a-restore.md).
 A batch that ended over an hour before it was deleted leaves that list as soon as one try is answered.
 
 **What the wait brought out.** In a store that ignores `If-None-Match`, the stopped leader's last write can replace the restore's claim. That leader came back after 12 s, and the restore said that it had been overtaken. Any long restore could meet that.

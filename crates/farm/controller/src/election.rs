@@ -12,12 +12,14 @@ use crate::{
 use lockstep_api::{Error, ErrorKind, FarmId, Result};
 use lockstep_state::{Appender, Candidate, Follower, LEASE, LOOK_GAP, RENEWAL, Records, State, Writer};
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 /// An agent that has no link tries each controller in turn, well within this.
 const DIAL_MEMORY: Duration = Duration::from_secs(5);
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+/// The term's lease is renewed meanwhile, so nobody else can lead either.
+const MARK_PATIENCE: Duration = Duration::from_secs(10);
 /// For its own disk, if no rival is waiting for its lease to run out.
 const LONE_NOTE_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -150,6 +152,7 @@ impl<'a> Election<'a> {
         }
         lacking.into_iter().try_for_each(|seen| check_against(state, seen, "from this store"))?;
         self.import.check_nothing_is_left(state).await?;
+        objects.find_twins(state).await?;
         identity.remember(state);
         objects.expect_folder(folder);
         self.probing.get_or_insert_with(|| {
@@ -260,7 +263,8 @@ impl<'a> Election<'a> {
             note().await;
             let farm = appender.state().farm;
             // Deleting may be what makes room for it.
-            let marked = controller.config.objects.put_mark(farm).await;
+            let marked = timeout(MARK_PATIENCE, controller.config.objects.put_mark(farm)).await;
+            let marked = marked.unwrap_or_else(|late| Err(ErrorKind::Unavailable.because(late)));
             marked.unwrap_or_else(|error| tracing::warn!(%error, "cannot mark the object store"));
             lead(controller, Journal::new(appender.clone())).await
         };

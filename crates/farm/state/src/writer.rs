@@ -175,17 +175,21 @@ impl Log {
             }
             Ok(())
         };
-        tokio::select! {
-            biased;
-            written = write => written?,
-            Err(error) = self.watch_for_rivals(before), if self.renews => return Err(error),
-        }
+        self.unless_replaced(before, write).await?;
         self.backlog_bytes.fetch_add(bytes.len() + REQUEST_BYTES, Relaxed);
         self.state.write().apply(entry);
         Ok(())
     }
 
-    /// A write may take long. But a leader that cannot tell whether it has been replaced must let its agents go.
+    /// A request may take long. But a leader that cannot tell whether it has been replaced must let its agents go.
+    async fn unless_replaced(&self, entry: u64, request: impl Future<Output = Result<()>>) -> Result<()> {
+        tokio::select! {
+            biased;
+            answer = request => answer,
+            Err(error) = self.watch_for_rivals(entry), if self.renews => Err(error),
+        }
+    }
+
     async fn watch_for_rivals(&self, entry: u64) -> Result<Infallible> {
         loop {
             sleep(RENEWAL).await;
@@ -356,7 +360,7 @@ impl Writer {
                 last = began;
             } else {
                 let entry = log.state.read().entry;
-                log.check(&[entry]).await?;
+                log.unless_replaced(entry, log.check(&[entry])).await?;
                 // Rivals count the lease of a leader that renews from its last entry.
                 last = if log.renews { last } else { began };
             }

@@ -112,11 +112,16 @@ impl<'a> Fence<'a> {
         }
     }
 
+    /// The least number that the epoch which ends the halt can have.
+    pub fn next_epoch(&self) -> Result<u64> {
+        Ok(self.found.records.get(NEXT_EPOCH)?.expect("its claim has one"))
+    }
+
     /// Has the farm go on from this state.
     pub async fn replace(self, mut state: State) -> Result<()> {
         let (bucket, began) = (self.objects.state(), Instant::now());
         let mut epoch = epoch_after([&self.found, &state], &self.lacking)?;
-        epoch.number = self.found.records.get(NEXT_EPOCH)?.expect("its claim has one");
+        epoch.number = self.next_epoch()?;
         state.term = state.term.max(self.found.term);
         state.records.apply([Halt::end(), Write::Delete(NEXT_EPOCH.to_owned())]);
         let epoch = epoch.directly_after(&*bucket, &self.found).await?.ok_or_else(overtaken)?;

@@ -77,6 +77,7 @@ pub async fn back_up(objects: &Objects, to: &Objects) -> Result<Summary> {
     let mut contents =
         Contents { state: follower.look().await?.ok_or_else(no_farm)?.clone(), objects: BTreeMap::new() };
     check_whole(&contents.state)?;
+    objects.find_twins(&contents.state).await?;
     let (names, mut damage) = objects.names().await?;
     let copy = async |name: String| (objects.pass_through(&name, Some(to)).await, name);
     let (mut copies, mut altered) = (stream::iter(names).map(copy).buffer_unordered(OBJECTS_AT_ONCE), Vec::new());

@@ -8,6 +8,7 @@ use super::{
 use crate::{
     Objects, farm,
     identity::{FORGOTTEN, forget, holds_work},
+    objects::twin_name,
 };
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{ErrorKind, FarmId, Result};
@@ -69,6 +70,29 @@ async fn copy(from: &Objects, to: &Objects, kept: &[Kept<'_>]) -> (Vec<String>, 
     (added.into_inner(), failure.into_inner().map_or(Ok(()), Err))
 }
 
+/// The same, with twins wherever a leader may have sent a deletion.
+async fn put_back(
+    from: &Objects,
+    to: &Objects,
+    kept: &[Kept<'_>],
+    fence: &Fence<'_>,
+    added: &mut Vec<String>,
+) -> Result<()> {
+    let (names, copied) = copy(from, to, kept).await;
+    added.extend(names);
+    copied?;
+    let epoch = fence.next_epoch()?;
+    if let Some(twins) = to.twins(epoch)
+        && (check_whole(&fence.found).is_ok() || to.mark().await?.is_some())
+    {
+        let (names, copied) = copy(from, &twins, kept).await;
+        added.extend(names.iter().map(|name| twin_name(epoch, name)));
+        copied?;
+        to.mark_twins_whole(epoch).await?;
+    }
+    Ok(())
+}
+
 /// Fails if the store holds another farm's work. Gives what stands in for the state of one that holds none.
 async fn vet(objects: &Objects, farm: FarmId, found: Option<State>) -> Result<State> {
     let other = match &found {
@@ -103,7 +127,8 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     if farm::may_be_deleting(&fence.found.records, &kept.iter().filter_map(|it| owner_of(it.name)).collect()) {
         objects.outlast_requests().await;
     }
-    if let (added, Err(error)) = copy(from, objects, &kept).await {
+    let (mut added, epoch) = (Vec::new(), fence.next_epoch()?);
+    if let Err(error) = put_back(from, objects, &kept, &fence, &mut added).await {
         let outcome = match fence.lift(added).await {
             Ok(()) => "The restore has changed nothing".to_owned(),
             Err(cause) => format!("Nor could the restore be undone: {cause}"),
@@ -126,7 +151,11 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
         }
     }
     let summary = Summary { replaced_another: fence.found.farm != farm, ..Summary::of(&state, kept.len(), lost) };
-    fence.replace(state).await.map(|()| summary)
+    fence.replace(state).await?;
+    if let Err(error) = objects.delete_twins_before(epoch).await {
+        tracing::warn!(%error, "an earlier restore's twins are left for the next to delete");
+    }
+    Ok(summary)
 }
 
 /// Has the farm go on from what its store still has.

@@ -4,7 +4,7 @@ use super::{Objects, failed, found, unless_gone};
 use futures_util::{StreamExt, stream};
 use lockstep_api::Result;
 use lockstep_state::Lease;
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::{ObjectStore, path::Path};
 use rustix::fs::{AtFlags, CWD, unlinkat};
 use std::{fs, io, path::PathBuf};
 
@@ -33,7 +33,7 @@ impl Objects {
         self.check_mounted().await?;
         match &self.folder {
             Some(folder) => delete_on_disk(lease, folder.path.join(path.as_ref())).await,
-            None => lease.during(async { found(self.store.delete(path).await.map_err(failed)).map(drop) }).await,
+            None => lease.during(self.delete_all(vec![path.clone()])).await,
         }
     }
 

@@ -10,7 +10,7 @@
 //! | `snapshots/<name>.sealed` | a saved part |
 //! | `mark` | which farm the objects belong to |
 //!
-//! Beside `v1/`, `state/` has the farm's log. In a folder, `reserve/` holds room for that.
+//! Beside `v1/`, `state/` has the farm's log. In a folder, `reserve/` holds room for that. In S3 there may be [twins].
 //!
 //! A deposed leader may still write here, so nothing that it could write has the name of what its successor writes.
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
@@ -32,6 +32,7 @@ mod seal;
 mod state;
 mod streaming;
 mod transfers;
+mod twins;
 mod unwritten;
 mod walking;
 
@@ -45,6 +46,7 @@ pub(crate) use old_log::{Gap, OldListing, OldLog};
 pub(crate) use results::{Contents, Ending};
 pub use room::Sharing as DiskSharing;
 pub use state::STATE;
+pub(crate) use twins::twin_name;
 
 use bytes::Bytes;
 use damage::is_refusal;
@@ -78,7 +80,7 @@ const ENDINGS_AT_ONCE: usize = 256;
 
 #[derive(Clone)]
 pub struct Objects {
-    store: Arc<dyn ObjectStore>,
+    store: twins::Twinned,
     /// The bytes of results, snapshots and uploads that have passed through this controller.
     pub(crate) carried: Counter,
     signer: Option<Arc<dyn Signer>>,
@@ -143,7 +145,7 @@ impl Objects {
 
     pub(crate) fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
         let (damaged, checked_files, named_endings, flaw, writes, stopping) = Default::default();
-        let (store, folder) = (Arc::new(store), folder.map(Arc::new));
+        let (store, folder) = (twins::Twinned::new(store), folder.map(Arc::new));
         Self {
             store,
             carried: Counter::default(),

@@ -56,7 +56,7 @@ impl Objects {
     }
 
     pub(crate) async fn url_to_read(&self, object: &Object) -> Option<String> {
-        self.sign(Method::GET, object, SignedUrlOptions::new()).await
+        self.sign(Method::GET, self.store.locate(path(object)).await, SignedUrlOptions::new()).await
     }
 
     /// It is good for one key, only while nothing has that key, and only for contents of the checksum that was given.
@@ -65,11 +65,11 @@ impl Objects {
         if let Some(md5) = md5 {
             once = once.with_signed_header(HeaderName::from_static(MD5_HEADER), md5.parse().ok()?);
         }
-        if *bytes <= MOST_BYTES_BY_URL { self.sign(Method::PUT, object, once).await } else { None }
+        if *bytes <= MOST_BYTES_BY_URL { self.sign(Method::PUT, path(object), once).await } else { None }
     }
 
     /// It fails only for want of credentials, which the request that takes its place will report.
-    async fn sign(&self, method: Method, object: &Object, options: SignedUrlOptions) -> Option<String> {
-        self.signer.as_ref()?.signed_url_opts(method, &path(object), URL_LIFE, &options).await.ok().map(String::from)
+    async fn sign(&self, method: Method, path: Path, options: SignedUrlOptions) -> Option<String> {
+        self.signer.as_ref()?.signed_url_opts(method, &path, URL_LIFE, &options).await.ok().map(String::from)
     }
 }

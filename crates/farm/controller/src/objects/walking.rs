@@ -6,7 +6,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use lockstep_api::Result;
-use object_store::{ObjectMeta, path::Path};
+use object_store::{ObjectMeta, ObjectStore, path::Path};
 use std::io;
 
 const OBJECTS_AHEAD: usize = 1024;

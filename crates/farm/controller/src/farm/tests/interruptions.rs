@@ -431,3 +431,42 @@ async fn a_backup_from_afar_ends_while_the_farm_stays_busy() {
     };
     assert!(lead(store.objects(), work).await.unwrap().unreadable.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_lands_after_a_restore_takes_nothing_however_often_that_happens() {
+    let (store, backup) = farm().await;
+    for _ in 0..3 {
+        let on_its_way = store.under("").await.into_keys().filter(|name| name.contains("v1/"));
+        restore(&store.objects(), &backup.objects()).await.unwrap();
+        assert_eq!(store.under("twins-1").await.len(), backup.under("v1").await.len() + 1);
+        for name in on_its_way {
+            store.0.delete(&name.into()).await.unwrap();
+        }
+        restore_as_it_is(&store.objects()).await.unwrap();
+        let again = Bucket::default();
+        assert_eq!(back_up(&store.objects(), &again.objects()).await.unwrap().unreadable, [""; 0]);
+        assert_eq!(again.under("v1").await, backup.under("v1").await);
+    }
+    let objects = store.objects();
+    objects.find_twins(&store.state().await.unwrap()).await.unwrap();
+    delete(objects).await.unwrap();
+    assert!(!store.under("").await.keys().any(|name| name.contains("v1/results/") || name.contains("v1/batches/")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_look_at_the_store_hangs_gives_up_its_term() {
+    let (store, _) = farm().await;
+    let view = Faulty::new(store.0.clone(), Fault { harm: Harm::Pause, is_applied: false, request: usize::MAX });
+    let mut follower = Follower::new(Objects::new(view.clone(), None).state());
+    let candidate = Candidate { url: "here".to_owned(), lock: 1, home: None, renews: true };
+    follower.look().await.unwrap();
+    let (appender, writer) = follower.claim(candidate, Vec::new()).await.unwrap().unwrap();
+    let look = async {
+        appender.write(vec![Write::put("key".to_owned(), &())]);
+        appender.durable().await.unwrap();
+        view.stopped.cancel();
+        appender.check_store().await
+    };
+    let both = tokio::time::timeout(Duration::from_secs(60), async { tokio::join!(look, writer.run()) });
+    assert!(matches!(both.await, Ok((Err(_), Err(_)))));
+}
