@@ -25,4 +25,4 @@ so they stay. `--forget-farm` of a farm that this controller has noted also begi
 ## Costs and limits
 
 Every script that starts a controller on a new store needs the flag. For up to two days a flag that was left gives only the earlier guards, and one that is computed at each start does so for ever.
-`up` in a missing folder beneath a bare mount point has only those guards too.
+`up` in a missing folder beneath a bare mount point has those guards, and [the dates of birth of that and of its notes' home](bugs/up-begins-a-farm-beneath-a-bare-mount-point.md).

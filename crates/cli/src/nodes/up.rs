@@ -60,11 +60,18 @@ impl Up {
         // A bare mount point is empty, and a folder whose store has gone has what each start leaves.
         let is_bare = self.data.read_dir().is_ok_and(|mut entries| entries.next().is_none());
         let is_new = !is_bare && !self.data.join(STORE_FILE).exists();
-        let until = if is_new { SystemTime::now() + DAY } else { self.choices.may_begin_until() };
-        let identity = Identity::new(vec![notes_of_folder(&self.data)?], self.choices.forgotten.clone(), until)?;
+        let notes = notes_of_folder(&self.data)?;
+        let doubted = notes.doubted_mount_point().filter(|_| is_new);
+        let until = if is_new && doubted.is_none() { SystemTime::now() + DAY } else { self.choices.may_begin_until() };
+        let identity = Identity::new(vec![notes], self.choices.forgotten.clone(), until)?;
         let identity = identity.giving_up_deleted()?;
         if !controller::has_store(&self.data) {
-            identity.check_may_be_new()?;
+            identity.check_may_be_new().map_err(|error| match doubted {
+                Some(point) => {
+                    error.kind.because(format!("{} may be a bare mount point, and {error}", point.display()))
+                }
+                None => error,
+            })?;
         }
         let (earlier, data) = (Some(Earlier::in_file(self.data.join(STORE_FILE))), Some(self.data.clone()));
         Ok(Lasting { identity, earlier, data, is_alone: true, waits: false })

@@ -273,3 +273,24 @@ fn a_flag_from_a_day_to_come_changes_nothing_where_there_is_a_farm() {
     let _controller = nodes.controller(0, DATA);
     assert_eq!(batches(&nodes), ["before"]);
 }
+
+#[test]
+fn up_begins_no_farm_beneath_an_empty_folder_that_is_older_than_the_home_of_its_notes() {
+    let mut scratch = Scratch::new();
+    scratch.set_env("LOCKSTEP_NEW_FARM", "2020-01-01");
+    scratch.shell("mkdir -m 755 old bare known working; mkdir -m 700 temporary; sleep 0.2; mkdir new");
+    let is_served = |home: &str, working: &str, data: &str| {
+        let mut up = scratch.command(&["up", "--hosts", "0", "--data", data]);
+        up.env("XDG_STATE_HOME", scratch.path(home)).current_dir(scratch.path(working));
+        let mut up = spawn(up);
+        eventually("it serves or ends", || match up.0.try_wait().unwrap() {
+            Some(_) => Some(false),
+            None => scratch.path(working).join(data).join("env").exists().then_some(true),
+        })
+    };
+    let knows_births = scratch.path("bare").metadata().unwrap().created().is_ok();
+    assert_eq!(is_served("new/1", ".", "bare/farm"), !knows_births);
+    assert!(is_served("new/2", ".", "temporary/farm"));
+    assert!(is_served("new/3", "working", "farm"));
+    assert!(is_served("old", ".", "known/farm"));
+}

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: If its notes are gone, as in a new container, `up` begins a new farm in a missing folder beneath a mount point whose disk is late. The mount then hides what that farm accepted.
+# Known issue: If a new container makes a mount point itself and its disk is late, `up` begins a new farm in a missing folder beneath it. The mount then hides what that farm accepted.
 # The mount is in a namespace of its own. CONTROL=1 keeps the notes.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec unshare -m $([ "$UID" = 0 ] || echo -r) python3 -B - <<'PY'
 import contextlib, shlex
@@ -33,7 +33,7 @@ def steps(farm):
     del farm.env["LOCKSTEP_NEW_FARM"]
     subprocess.run(["umount", "--lazy", "mount"], check=True)
     if not CONTROL:
-        shutil.rmtree("notes"); os.mkdir("notes")
+        shutil.rmtree("notes"); os.mkdir("notes"); os.rmdir("mount"); os.mkdir("mount")
     if up():
         done(1, "a new farm accepted a batch beneath the bare mount point")
     done(0, "nothing was served beneath the bare mount point")
