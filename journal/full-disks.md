@@ -40,6 +40,6 @@ Now the first such host to fail starts nothing for 10 s, and the same two end in
 
 ## The cost
 
-- An agent that first starts during a shortage takes that room for all there is. So did [a temporary farm's](bugs/temporary-farm-gives-up-in-a-long-shortage.md) whose shortage lasted over 10 s, and [at first others did](bugs/long-shortage-of-disk-costs-episodes.md). Both need 32 MiB to be left, or the host just waits.
+- An agent that first starts during a shortage takes that room for all there is, [after ten minutes](bugs/agent-that-starts-in-a-shortage-of-disk-gives-up.md). So did [a temporary farm's](bugs/temporary-farm-gives-up-in-a-long-shortage.md) whose shortage lasted over 10 s, and [at first others did](bugs/long-shortage-of-disk-costs-episodes.md). Both need 32 MiB to be left, or the host just waits.
 - A disk that others have slowly filled for good still takes up to 30 attempts.
 - On a farm of many equal hosts, each such episode tries up to 30 of them, though without waiting.

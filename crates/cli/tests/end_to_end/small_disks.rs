@@ -237,3 +237,9 @@ fn a_core_or_a_copy_that_does_not_fit_fails_only_its_caller() {
     }
     assert_eq!(nodes.finish(&id)["outcome"], "pass");
 }
+
+#[test]
+fn a_shortage_in_which_an_agent_first_starts_costs_no_episode() {
+    let take = "kill $farm; wait $farm || true; rm -r small/farm; head -c 60M /dev/zero > small/filler; up";
+    outlast_a_shortage(&printer("45M"), take);
+}

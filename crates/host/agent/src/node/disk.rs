@@ -9,7 +9,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 /// Beside the work folder, for an agent that starts during a shortage. It holds the disk's size and its most room.
@@ -17,6 +17,9 @@ use std::{
 const MOST_ROOM_FILE: &str = "most-room.json";
 /// The same for [`Disk::most_inodes`].
 const MOST_INODES_FILE: &str = "most-inodes.json";
+/// An agent that has just started cannot tell a shortage from a disk that holds other things for good. For this long
+/// it presumes a shortage, if others have over a quarter of the disk.
+const DOUBT: Duration = Duration::from_secs(600);
 
 pub struct Disk {
     folder: PathBuf,
@@ -59,6 +62,11 @@ impl Disk {
         Self { folder, uploads, callers_folders, since, most_bytes, saved_bytes: Mutex::new(saved_bytes), most_inodes }
     }
 
+    /// Whether the farm's objects are on it too. Another disk refuses only what is larger than all of it.
+    pub fn has_objects(&self) -> bool {
+        self.uploads.is_some() || !self.callers_folders.is_empty()
+    }
+
     /// A disk that cannot be measured has none.
     pub fn free_bytes(&self) -> u64 {
         let Some(Space { free_bytes, total_bytes }) = Space::of(&self.folder) else { return 0 };
@@ -71,8 +79,21 @@ impl Disk {
         free_bytes
     }
 
+    /// How much of this many bytes or inodes others may hold for good. A temporary farm's caller may have put its own files there.
+    fn most_of_others(&self, all: u64) -> u64 {
+        let is_in_doubt = self.callers_folders.is_empty() && self.since.elapsed().is_ok_and(|age| age < DOUBT);
+        if is_in_doubt { all / 4 } else { all }
+    }
+
+    fn is_all_room(&self, bytes: u64) -> bool {
+        let total_bytes = Space::of(&self.folder).map_or(0, |space| space.total_bytes);
+        bytes >= LEAST_DISK_BYTES.max(total_bytes - self.most_of_others(total_bytes))
+            && is_about(bytes, self.most_bytes.load(Relaxed))
+    }
+
     async fn has_lost_inodes(&self) -> bool {
-        let excess = inodes_of(&self.folder).map_or(0, |(used, _)| used.saturating_sub(self.most_inodes)) as usize;
+        let (used, free) = inodes_of(&self.folder).unwrap_or_default();
+        let excess = used.saturating_sub(self.most_inodes.min(self.most_of_others(used.saturating_add(free)))) as usize;
         let own = walkdir::WalkDir::new(&self.folder).into_iter().take(excess);
         tokio::task::spawn_blocking(move || own.count()).await.unwrap_or(0) < excess
     }
@@ -102,7 +123,6 @@ impl Node {
         let walk = move || callers_bytes() + folders.iter().map(|folder| tree_bytes(folder)).sum::<u64>();
         let walked = tokio::task::spawn_blocking(walk).await;
         let room_bytes = unwalked_bytes.saturating_add(walked.unwrap_or(0));
-        let has_had_bytes = room_bytes >= LEAST_DISK_BYTES && is_about(room_bytes, self.disk.most_bytes.load(Relaxed));
-        has_had_bytes && !self.disk.has_lost_inodes().await
+        self.disk.is_all_room(room_bytes) && !self.disk.has_lost_inodes().await
     }
 }

@@ -439,6 +439,7 @@ impl Node {
             tracing::warn!(cluster = %id, "{lost}");
             match &mut record.reason {
                 Some(reason) if has_failed => *reason += &format!("; {lost}"),
+                _ if error.kind == ErrorKind::DiskFull && !self.disk.has_objects() => record.end(Cause::DiskFull, lost),
                 _ if error.kind == ErrorKind::DiskFull => record.end(self.blame_full_disk(id).await, lost),
                 _ => record.end(Cause::HostFault, lost),
             }
