@@ -56,7 +56,18 @@ pub struct Ending {
 }
 
 /// Copies both ways until the channel closes.
-pub async fn relay(
+async fn relay(
+    channel: (FrameSink, FrameStream),
+    input: impl AsyncRead + Unpin,
+    output: impl AsyncWrite + Unpin,
+    errors: impl AsyncWrite + Unpin,
+) -> Result<Ending> {
+    relay_for(std::future::pending(), channel, input, output, errors).await
+}
+
+/// The same for a client that may go once its input has ended.
+pub async fn relay_for(
+    gone: impl Future<Output = ()>,
     (mut sink, mut frames): (FrameSink, FrameStream),
     input: impl AsyncRead + Unpin,
     mut output: impl AsyncWrite + Unpin,
@@ -70,7 +81,10 @@ pub async fn relay(
                 return std::future::pending().await;
             }
         }
-        sink.send(Frame::InputEnd).await.ok();
+        if sink.send(Frame::InputEnd).await.is_ok() {
+            gone.await;
+            sink.send(Frame::Deserted).await.ok();
+        }
         std::future::pending().await
     };
     let receive = async {
@@ -83,7 +97,7 @@ pub async fn relay(
                 Frame::Cut(why) => cut = Some(cut_notice(&why)),
                 Frame::Exit(code) => return Ok(Ending { exit: Exit(code as u8), cut }),
                 Frame::Failed(error) => return Err(error.into()),
-                Frame::Input(_) | Frame::InputEnd | Frame::Exited(_) => {}
+                Frame::Input(_) | Frame::InputEnd | Frame::Deserted | Frame::Exited(_) => {}
             }
         }
         Err(ErrorKind::Unavailable.because("the connection to the farm was cut").into())

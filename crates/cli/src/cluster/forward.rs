@@ -1,6 +1,6 @@
 //! `lockstep forward`: a local port that leads to a member's.
 
-use super::{Target, exec::relay};
+use super::{Target, exec::relay_for};
 use crate::{
     exit::{Exit, Result},
     interrupt::Interrupt,
@@ -26,6 +26,8 @@ use tokio::{
 
 /// A client that has vanished is noticed after a few of these, and stops holding the cluster.
 const PROBE_GAP: Duration = Duration::from_secs(2);
+/// Most servers have closed their own end by then.
+const DESERTION_GAP: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Forward {
@@ -119,8 +121,8 @@ async fn accept(listener: &TcpListener) -> (TcpStream, Instant) {
     }
 }
 
-/// The user of each of this machine's open sockets, by its own end and the other.
-type Users = HashMap<[(IpAddr, u16); 2], u32>;
+/// The user of each of this machine's sockets, by its own end and the other. One that has been closed has none.
+type Users = HashMap<[(IpAddr, u16); 2], Option<u32>>;
 
 fn plain(address: SocketAddr) -> (IpAddr, u16) {
     (address.ip().to_canonical(), address.port())
@@ -132,17 +134,22 @@ fn read_users() -> procfs::ProcResult<Users> {
         Err(procfs::ProcError::NotFound(_)) => Vec::new(),
         table => table?,
     };
-    let open = procfs::net::tcp()?.into_iter().chain(over_ipv6).filter(|socket| socket.inode != 0);
-    Ok(open.map(|socket| ([socket.local_address, socket.remote_address].map(plain), socket.uid)).collect())
+    let all = procfs::net::tcp()?.into_iter().chain(over_ipv6);
+    Ok(all.map(|it| ([it.local_address, it.remote_address].map(plain), (it.inode != 0).then_some(it.uid))).collect())
 }
 
-/// The user whose socket is the other end of a connection within this machine. One that has been closed has none.
+/// The user whose socket is the other end of a connection within this machine.
 fn peer_user(stream: &TcpStream, accepted: Instant) -> io::Result<Option<u32>> {
-    /// A reading can take a tenth of a second, so it serves all connections that were accepted before it began.
+    peer_entry(stream, accepted).map(Option::flatten)
+}
+
+/// What a reading that began after this moment has for that socket.
+fn peer_entry(stream: &TcpStream, since: Instant) -> io::Result<Option<Option<u32>>> {
+    /// A reading can take a tenth of a second, so connections share it.
     static LAST: Mutex<Option<(Instant, Users)>> = Mutex::new(None);
     let mut last = LAST.lock().expect("no reader panics");
     let (_, users) = match &mut *last {
-        Some(reading) if reading.0 > accepted => reading,
+        Some(reading) if reading.0 > since => reading,
         stale => stale.insert((Instant::now(), read_users().map_err(io::Error::other)?)),
     };
     Ok(users.get(&[stream.peer_addr()?, stream.local_addr()?].map(plain)).copied())
@@ -175,8 +182,20 @@ async fn serve(
     });
     let (input, output) = local.split();
     tokio::select! {
-        relayed = relay((sink, frames.boxed()), input, output, tokio::io::sink()) => relayed.map(drop),
+        relayed = relay_for(deserted(watched.clone()), (sink, frames.boxed()), input, output, tokio::io::sink()) => relayed.map(drop),
         error = broken(&watched) => Err(error.into()),
+    }
+}
+
+/// Returns once a client whose input has ended is known to have closed its socket, and not only half of it.
+/// A reading may miss a socket, so only one that is listed with no user counts. Another machine resets a probe in the end.
+async fn deserted(local: Arc<TcpStream>) {
+    while local.peer_addr().is_ok() {
+        let (since, local) = (Instant::now(), local.clone());
+        tokio::time::sleep(DESERTION_GAP).await;
+        if let Ok(Ok(Some(None))) = tokio::task::spawn_blocking(move || peer_entry(&local, since)).await {
+            return;
+        }
     }
 }
 

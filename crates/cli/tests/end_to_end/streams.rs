@@ -429,3 +429,17 @@ fn the_end_of_a_members_command_spares_children_that_exec_waits_for() {
     let script = format!("({}; touch /stop; {}; echo result) &", gone("$$"), gone("$(cat /pid)"));
     assert_eq!(farm.lockstep(&["exec", &id, "m", "--", "sh", "-c", &script]).ok(), "result");
 }
+
+#[test]
+fn a_client_that_has_closed_holds_nothing_and_its_server_still_gets_all_that_it_sent() {
+    let farm = Farm::up(1);
+    let each = "c.sendall(b'!'); time.sleep(1200)\nprint(len(c.makefile('rb').read()))";
+    let id = farm.start(&server("", each), &["--until", "10s"]);
+    let (_forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
+    let mut client = TcpStream::connect(address).unwrap();
+    client.read_exact(&mut [0]).and_then(|()| client.write_all(&vec![0; 200_000])).unwrap();
+    drop(client);
+    await_pause(&farm, &id);
+    farm.lockstep(&["resume", &id, "--until", "40m"]).ok();
+    assert_eq!(farm.lockstep(&["logs", &id, "m"]).ok(), "200000");
+}

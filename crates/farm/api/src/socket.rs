@@ -32,6 +32,8 @@ pub enum Frame {
     Errors(Bytes),
     /// 3, from the caller: no more input will come.
     InputEnd,
+    /// 3 and then 1, from the caller: nor will anybody read a port's bytes. An earlier release takes it for another 3.
+    Deserted,
     /// 4, last: a command's exit code in JSON, or 0 when a port's connection has closed.
     Exit(i32),
     /// 5, last: an [`Error`] in JSON.
@@ -52,6 +54,7 @@ impl Frame {
             Self::Output(bytes) => tagged(1, bytes),
             Self::Errors(bytes) => tagged(2, bytes),
             Self::InputEnd => tagged(3, &[]),
+            Self::Deserted => tagged(3, &[1]),
             Self::Exit(code) => tagged(4, code.to_string().as_bytes()),
             Self::Failed(error) => tagged(5, &serde_json::to_vec(error).expect("an error is plain data")),
             Self::OutputEnd => tagged(6, &[]),
@@ -65,6 +68,7 @@ impl Frame {
             Some(0) => Self::Input(message.slice(1..)),
             Some(1) => Self::Output(message.slice(1..)),
             Some(2) => Self::Errors(message.slice(1..)),
+            Some(3) if message[1..] == [1] => Self::Deserted,
             Some(3) => Self::InputEnd,
             Some(4) => Self::Exit(serde_json::from_slice(&message[1..])?),
             Some(5) => Self::Failed(serde_json::from_slice(&message[1..])?),

@@ -40,6 +40,8 @@ enum Activity {
     Idle,
     /// It is in use again. Its caller hears these once it holds the cluster, and the warps so far are logged.
     Waking(Vec<ChannelEvent>),
+    /// Nobody outside is left to see a warp. It stays open so that the server gets all that was sent.
+    Deserted,
 }
 
 /// The guest went past its credit, or gave more than it could have.
@@ -126,6 +128,15 @@ impl Channel {
         matches!(self.activity, Activity::Idle)
     }
 
+    pub fn is_deserted(&self) -> bool {
+        matches!(self.activity, Activity::Deserted)
+    }
+
+    pub fn desert(&mut self) {
+        self.finish_waking();
+        self.activity = Activity::Deserted;
+    }
+
     pub fn is_waking(&self) -> bool {
         matches!(self.activity, Activity::Waking(_))
     }
@@ -179,6 +190,12 @@ pub struct ChannelInput {
 }
 
 impl ChannelInput {
+    /// Gives what says, once this has been dropped, that nobody reads the output either.
+    pub fn deserter(&self) -> impl FnOnce() + use<> {
+        let line = self.line.clone();
+        move || line.post(ChannelAct::Desert)
+    }
+
     /// Waits while the guest is a window behind.
     pub async fn send(&mut self, bytes: &[u8]) -> Result<(), Error> {
         for chunk in bytes.chunks(MAX_CHUNK_BYTES) {

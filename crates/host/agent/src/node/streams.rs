@@ -176,6 +176,7 @@ async fn carry(
         if let Some(opening) = opening {
             input = opening.await.ok();
         }
+        let mut desert = input.as_ref().map(ChannelInput::deserter);
         // A reader of files may take its time, and the controller says nothing meanwhile.
         loop {
             let message = match holds {
@@ -185,9 +186,10 @@ async fn carry(
             let Message::Binary(bytes) = message else { continue };
             match (Frame::decode(&bytes).ok()?, &mut input) {
                 (Frame::Input(bytes), Some(input)) => drop(input.send(&bytes).await),
-                _ => {
+                (frame, _) => {
                     input = None;
                     input_ended.cancel();
+                    desert.take_if(|_| frame == Frame::Deserted).into_iter().for_each(|desert| desert());
                 }
             }
         }

@@ -117,6 +117,8 @@ pub(crate) enum Request {
 pub(crate) enum ChannelAct {
     Input(Vec<u8>),
     InputEnd,
+    /// A connection's client has gone, after the end of its input.
+    Desert,
     /// The caller has taken this many bytes of output.
     Taken(u32),
     /// Ends the channel for this reason.

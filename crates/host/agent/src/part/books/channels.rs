@@ -88,7 +88,7 @@ impl Channels {
     /// An idle connection does not hold back a cluster that a caller has sent on to some time.
     pub fn want_hold(&self, world: &World) -> bool {
         let holds = |channel: &Channel| !channel.is_idle() || world.control.until_ns().is_none();
-        !self.farewells.is_empty() || self.open.values().any(holds)
+        !self.farewells.is_empty() || self.open.values().filter(|channel| !channel.is_deserted()).any(holds)
     }
 
     pub fn is_any_waking(&self) -> bool {
@@ -132,6 +132,12 @@ impl Channels {
                 channel.wake();
                 channel.has_input_ended = true;
                 ToGuest::InputEnd { channel: id }
+            }
+            ChannelAct::Desert if self.commands.contains(&id) => return,
+            ChannelAct::Desert => {
+                channel.desert();
+                self.connections.remove(&id);
+                return self.leavers.push((id, false));
             }
             &ChannelAct::Taken(bytes) => {
                 channel.output_bytes -= bytes;
