@@ -45,8 +45,12 @@ impl Metrics {
     }
 
     /// Counts a cluster that has ended for good.
-    pub fn count(&self, record: &Record) {
+    pub fn count_outcome(&self, record: &Record) {
         self.episodes.get_or_create(&[("outcome", word(record.outcome))]).inc();
+    }
+
+    pub fn count(&self, record: &Record) {
+        self.count_outcome(record);
         let own = lockstep_record::WarpCounts::own(record);
         for (reason, count) in serde_json::json!(own.declined).as_object().into_iter().flatten() {
             self.declines.get_or_create(&[("reason", reason.clone())]).inc_by(count.as_u64().unwrap_or(0));
@@ -79,7 +83,7 @@ impl Metrics {
         all.register("hosts_lost", "Agents whose lease ran out, or that started again", self.hosts_lost.clone());
         all.register("moves", "Clusters that have moved off drained hosts", self.moves.clone());
         all.register("overloaded_seconds", "Time for which the leader ran late", self.overloaded_seconds.clone());
-        all.register("episodes", "Clusters that have ended, by outcome", self.episodes.clone());
+        all.register("episodes", "Episodes that have ended, by outcome", self.episodes.clone());
         all.register("retries", "Attempts that were lost and queued again", self.retries.clone());
         all.register("queue_wait_seconds", "The time from submission to launch", self.queue_waits.clone());
         all.register("warps", "Warps of ended clusters", self.warps.clone());

@@ -13,7 +13,13 @@ impl Client {
         self.get(&["token"]).await
     }
 
+    /// A request that is sent only once comes after this, so that it too outlasts a change of leader or a restore.
+    async fn await_leader(&self) -> Result<()> {
+        self.grant().await.map(drop)
+    }
+
     pub async fn create_token(&self, grant: &Grant) -> Result<NewToken> {
+        self.await_leader().await?;
         self.post(&["tokens"], grant).await
     }
 
@@ -22,6 +28,7 @@ impl Client {
     }
 
     pub async fn revoke_token(&self, id: &str) -> Result<Token> {
+        self.await_leader().await?;
         json(self.send(|| self.request(Method::DELETE, &["tokens", id])).await?).await
     }
 

@@ -150,6 +150,8 @@ impl Batches<'_> {
                 && record.reason.as_ref().is_some_and(|reason| reason.starts_with(CANCELLED));
         heirs.truncate(if is_cancelled { 1 } else { usize::MAX });
         let (episode, replicas) = (open.job.episode.clone(), open.replicas.clone());
+        // The cluster itself is counted as it ends.
+        heirs.iter().skip(1).for_each(|_| self.leader.controller.metrics.count_outcome(record));
         for slot in heirs {
             let Some(queue) = &mut batch.queue else { break };
             queue.last_end_ns = Some(end_ns);

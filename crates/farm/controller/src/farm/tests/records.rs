@@ -90,3 +90,16 @@ async fn no_host_hears_of_a_cancel_or_a_removal_that_is_not_committed() {
         ));
     }
 }
+
+#[tokio::test]
+async fn each_branch_that_gets_its_trunks_verdict_counts_as_an_episode() {
+    let work = async |leader: &Arc<Leader>| {
+        end(leader, add_trunk(leader).await).await;
+        leader.controller.metrics.encode(&leader.gauges())
+    };
+    let metrics = Stores::new().lead(work).await;
+    assert!(
+        metrics.lines().any(|line| line.starts_with("lockstep_episodes_total") && line.ends_with(" 3")),
+        "{metrics}"
+    );
+}
