@@ -2,7 +2,8 @@
 
 - **Found by:** The model that mended [a cut from several hosts](cut-off-controller-with-a-local-caller-loses-every-cluster.md). Another model showed it.
 - **How it shows:** The link stalls until the host is shown as lost, and a caller asks for a paused cluster's `status`. The host comes back, and `resume` says that the cluster has ended. With no `status` it resumes.
-- **Cause:** One silent host cannot be told from a dead one, so its clusters fail once a request is about them.
-- **Why it stays:** The manual promises that a dead host's clusters are reported failed after 10 s, and that a failure is final. At that moment a cut looks the same, so whoever is given the promised answer loses the cluster. To wait longer only moves the line, and 503 would keep a caller that polls from hearing of a death for ten minutes.
-- **What was mended:** A request about one cluster, an owner's renewal or a `start` used to fail every caller's cluster on the host. Now only those that it is about fail. A list is about all. The test is `a_request_in_a_cut_from_the_only_host_costs_no_other_cluster`.
-- **Test:** `reproducers/open/status-in-a-cut-from-the-only-host-fails-its-clusters.sh`, which is expected to fail.
+- **Cause:** The link alone cannot tell one silent host from a dead one, so its clusters failed once a request was about them.
+- **Fix:** The leader [knocks at the agent's own address](../knocking.md). No request costs a cluster whose agent answers there, and no read or owner's renewal costs one whose machine is out of reach.
+- **Test:** `what_a_request_costs_in_a_cut_from_the_only_host_depends_on_what_a_knock_finds` and `a_knock_is_sent_back_only_by_the_life_that_it_names`.
+- **Cost:** If a farm's only host loses power, `status` gets 503 for up to ten minutes, or until an agent is back. `wait` still hears of it in 10 s.
+- **Left:** `wait` and orders still fail a cluster whose only host is wholly cut off for over 10 s, as the manual says. That cannot be told from a power loss.

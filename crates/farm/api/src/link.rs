@@ -28,6 +28,13 @@ pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence an agent tries another controller, and a controller gives the agent no more work.
 pub const SILENCE: Duration = Duration::from_secs(3);
 
+/// The frame with which a leader asks at an agent's own address whether it lives. Only this life of it sends that back.
+pub fn knock(incarnation: u64) -> Vec<u8> {
+    const KNOCK_TAG: u8 = 3;
+    let frame = [&[KNOCK_TAG][..], &incarnation.to_le_bytes()].concat();
+    [&(frame.len() as u32).to_le_bytes()[..], &frame].concat()
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToController {
     /// The first message. A part that has ended is `Uploading` here, and its record follows.

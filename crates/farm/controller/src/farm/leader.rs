@@ -52,6 +52,8 @@ pub struct Leader {
     /// Told when callers that wait must show that they are still there.
     pub(super) doubts_callers: Notify,
     pub(super) askers: super::solitude::Askers,
+    /// Those whose requests only read a cluster, or renew its lease.
+    pub(super) onlookers: super::solitude::Askers,
     /// Told when an agent connects.
     pub(super) joined: Notify,
     /// Told when a drain begins, or a move ends.
@@ -95,6 +97,7 @@ impl Leader {
             is_cut_off: Default::default(),
             doubts_callers: Notify::new(),
             askers: Default::default(),
+            onlookers: Default::default(),
             joined,
             may_move: Notify::new(),
             streams,

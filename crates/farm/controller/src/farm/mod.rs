@@ -110,6 +110,7 @@ impl Leader {
             never = Searches::of(self).keep_saving() => never,
             never = Searches::of(self).keep_watching() => never,
             never = self.keep_listening() => never,
+            never = Hosts::of(self).keep_knocking(), if !self.controller.config.has_own_hosts => never,
             never = self.keep_deleting_late_writes() => never,
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,

@@ -94,7 +94,16 @@ impl Leader {
 
     /// Gives the answer for a caller that would wait in vain, since its cluster's host is neither heard nor fenced.
     pub async fn doubt_caller(&self, about: About) -> Error {
-        let _asking = self.askers.enter(about);
+        self.doubt(&self.askers, about).await
+    }
+
+    /// The same for one that only reads.
+    pub async fn doubt_onlooker(&self, about: About) -> Error {
+        self.doubt(&self.onlookers, about).await
+    }
+
+    async fn doubt(&self, among: &Askers, about: About) -> Error {
+        let _asking = among.enter(about);
         self.doubts_callers.notified().await;
         ErrorKind::Unavailable.because("every host has stalled, or the leader is cut off; ask again to find out which")
     }

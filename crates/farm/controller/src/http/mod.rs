@@ -215,10 +215,12 @@ async fn lead_or_follow(
             // A start is about a cluster that is yet to be.
             let new = (request.method() == Method::POST).then(ClusterId::random);
             let about = request.uri().path().split('/').nth(3).and_then(|id| id.parse().ok()).or(new);
+            let only_reads = request.method() == Method::GET && !request.uri().path().ends_with("/wait");
             let response = tokio::select! {
                 biased;
                 response = leader.deposed.run_until_cancelled(next.run(request)) => response.ok_or_else(leader_changed)?,
-                doubt = leader.doubt_caller(about), if needs_host => Err(doubt)?,
+                doubt = leader.doubt_caller(about), if needs_host && !only_reads => Err(doubt)?,
+                doubt = leader.doubt_onlooker(about), if needs_host && only_reads => Err(doubt)?,
             };
             if is_bare && response.status() != StatusCode::NO_CONTENT {
                 leader.journal.still_leads().await?;

@@ -17,6 +17,8 @@ pub enum Frame<M = Message> {
     Message(M),
     /// The sender's part has ended well, with its files whole, and the end of the stream that follows is no fault.
     Goodbye,
+    /// A leader's [`lockstep_api::link::knock`].
+    Knock([u8; 8]),
 }
 
 pub fn encode(frame: &Frame<&Message>, into: &mut Vec<u8>) {

@@ -7,7 +7,7 @@ use super::{
     stream::Stream,
 };
 use crate::bell::Bell;
-use lockstep_api::tls;
+use lockstep_api::{link, tls};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
@@ -143,6 +143,9 @@ impl Network {
         let route = match stream.next_frame(MAX_GREETING_BYTES)? {
             None => return Ok(None),
             Some(Frame::Greeting(greeting)) => self.key().check(greeting),
+            Some(Frame::Knock(life)) if life == self.0.settings.incarnation.to_le_bytes() => {
+                stream.send(&link::knock(self.0.settings.incarnation)).map(|_| None)?
+            }
             Some(_) => None,
         };
         let route = route.filter(|route| route.to.incarnation == self.0.settings.incarnation);

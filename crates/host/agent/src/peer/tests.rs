@@ -201,3 +201,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_knock_is_sent_back_only_by_the_life_that_it_names() {
+    let (_network, host) = agent(settings());
+    for life in [7, 8] {
+        let (mut stream, knock, mut answer) =
+            (TcpStream::connect(host.address).unwrap(), lockstep_api::link::knock(life), Vec::new());
+        stream.write_all(&knock).and_then(|()| stream.read_to_end(&mut answer)).unwrap();
+        assert_eq!(answer, if life == 7 { knock } else { Vec::new() });
+    }
+}

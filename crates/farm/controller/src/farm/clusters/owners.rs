@@ -55,7 +55,7 @@ impl Leader {
         let its = farm.leases.iter().filter(|(id, lease)| is_its(**id, &lease.owner.name));
         for id in Vec::from_iter(its.map(|(id, _)| *id)) {
             farm.leases.entry(id).and_modify(|lease| lease.unrenewed = Duration::ZERO);
-            drop(self.askers.enter(Some(id)));
+            drop(self.onlookers.enter(Some(id)));
         }
     }
 

@@ -3,6 +3,7 @@
 #[cfg(test)]
 pub mod fake;
 mod inbox;
+mod knocking;
 pub mod leases;
 mod limbo;
 
@@ -24,7 +25,8 @@ use std::{
 
 /// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
 pub const LEASE: Duration = Duration::from_secs(10);
-/// An agent that leaves a quiet link says so, and does not close it. After any other close, a living one is back in well under this.
+/// An agent that leaves a quiet link says so, and does not close it. After any other close, a living one is back in well
+/// under this, unless a proxy keeps it out, which [knocking] shows.
 const REDIAL_GRACE: Duration = Duration::from_secs(3);
 
 const EXPIRY: &str = "its lease ran out";
@@ -35,7 +37,8 @@ impl Farm {
         if let Some(host) = self.hosts.get_mut(&link.host).filter(|host| host.is_on(link)) {
             host.has_hung_up = host.is_heard();
             host.unlink();
-            host.silence = host.silence.max(LEASE - REDIAL_GRACE);
+            host.presumed_silence = (LEASE - REDIAL_GRACE).saturating_sub(host.silence);
+            host.silence += host.presumed_silence;
         }
     }
 
@@ -312,7 +315,11 @@ impl<'a> Hosts<'a> {
         api::DrainRequest { drain, deadline_ms }: api::DrainRequest,
     ) -> Result<api::Host> {
         self.leader.obey(Subject::Host(name.to_owned()), || {
-            if let Some(host) = self.leader.farm().hosts.get_mut(name) {
+            let farm = &mut *self.leader.farm();
+            if drain {
+                self.end_limbo_of_dead(farm, name);
+            }
+            if let Some(host) = farm.hosts.get_mut(name) {
                 host.record.draining = drain;
                 host.record.drain = Drain::within(deadline_ms.filter(|_| drain).map(u64::from));
                 self.leader.journal.write(host.save());

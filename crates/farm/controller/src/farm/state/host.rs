@@ -25,6 +25,18 @@ pub struct HostRecord {
     pub given_up: bool,
 }
 
+/// What a knock at an agent's own address has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Presence {
+    /// Its machine says that it is not there.
+    Gone,
+    /// Its machine takes the connection, and it says nothing.
+    Stalled,
+    /// Its machine is powered off or cut off.
+    Unreachable,
+    Answers,
+}
+
 pub struct Host {
     pub record: HostRecord,
     pub link: Option<Arc<Link>>,
@@ -32,6 +44,10 @@ pub struct Host {
     pub silence: Duration,
     /// It closed its link while it was still heard, as an agent that is killed does.
     pub has_hung_up: bool,
+    /// How much of its silence was only presumed, when its link closed.
+    pub presumed_silence: Duration,
+    /// What the last two knocks have found, since one may be lost.
+    pub knocks: [Option<Presence>; 2],
     /// The homes of the agents that were refused its name, and whether it has been heard since each first asked.
     pub namesakes: HashMap<u64, bool>,
     /// Its last report, without the parts and the trunks.
@@ -50,6 +66,8 @@ impl Host {
             link: None,
             silence: Duration::ZERO,
             has_hung_up: false,
+            presumed_silence: Duration::ZERO,
+            knocks: [None; 2],
             namesakes: HashMap::new(),
             load: Load::default(),
             crowding: Crowding::default(),
@@ -62,6 +80,17 @@ impl Host {
 
     pub fn is_heard(&self) -> bool {
         self.link.is_some() && self.silence < SILENCE
+    }
+
+    pub fn note_knock(&mut self, found: Presence) {
+        self.knocks = [self.knocks[1], Some(found)];
+        if found != Presence::Gone {
+            self.silence = self.silence.saturating_sub(std::mem::take(&mut self.presumed_silence));
+        }
+    }
+
+    pub fn presence(&self) -> Option<Presence> {
+        self.knocks[0].max(self.knocks[1])
     }
 
     /// Whether another agent has come in its place, as after a reboot. Then no cut explains its silence.

@@ -37,7 +37,7 @@ pub use batch::{
 pub use cluster::{Cluster, Life, Origin, Part, Standing, unknown_cluster};
 pub use farm::Farm;
 pub use fitness::Fitness;
-pub use host::{HOST_FOLDER, Host, HostRecord, host_key};
+pub use host::{HOST_FOLDER, Host, HostRecord, Presence, host_key};
 pub use job::{Open, Pending, recording_folder};
 pub use kept::{digest_of, kept_folder, kept_key};
 pub use link::{Heard, Link, Mail, out_of_reach};
