@@ -6,4 +6,4 @@
 - **Fix:** It also gets new network, IPC and UTS namespaces and a new `/dev`, and its `sysctls` are set again. A caller's `exec` outlives the command here, so it moves to the new namespaces.
 - **Test:** `each_start_has_new_namespaces_and_devices`. No Docker engine was run.
 - **Cost:** What the last run's sockets had yet to send is lost, and so are the sockets that such an `exec` had open.
-- **Left:** A changed `/etc/hosts` stays, where Docker writes it anew. It lies on the disk, and may have a mount on it.
+- **Mended later:** [A changed `/etc/hosts`](restarted-service-keeps-its-changed-hosts-file.md).

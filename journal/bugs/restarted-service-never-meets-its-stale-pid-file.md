@@ -6,7 +6,7 @@
 
 **Cause.** Docker numbers the processes of each start afresh. Here the count went on.
 
-**Fix.** A container's command gets its old id again, if that is free. [Its children and its mounts are still open](restarted-services-children-get-new-ids.md).
+**Fix.** A container's command gets its old id again, if that is free. [Its children and its mounts were mended later](restarted-services-children-get-new-ids.md).
 
 **Test.** `compose::ledger::a_command_that_starts_again_has_its_old_process_id`. No Docker engine was run. No tester has tried to break the fix.
 

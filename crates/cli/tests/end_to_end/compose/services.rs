@@ -339,3 +339,69 @@ fn an_address_leads_back_to_its_containers_name() {
         .exits(0);
     assert_eq!(scratch.stdout("c", "a"), "name = p-b-1.p_default\nname = z.p_default\nnone\n");
 }
+
+/// What a service prints in each of two starts. It runs `show`, and then `change`.
+fn in_two_starts(show: &str, change: &str, mut keys: serde_json::Value, fault: &str) -> [String; 2] {
+    let script =
+        format!("{show}; test -e /again && exit; touch /again; echo next; {change}; sync; {SETUP}; sleep 9; exit 1");
+    let scratch = Scratch::new();
+    keys["restart"] = json!("on-failure:1");
+    scratch.write("own", "own\n").compose(json!({"services": {"a": service(&script, keys)}}));
+    scratch.write("e.toml", format!("compose = 'c.yaml'\nduration = '1m'\nfault = [{fault}]"));
+    scratch.with_images(&["run", "e.toml"]).exits(0);
+    let said = scratch.stdout("e", "a");
+    <[_; 2]>::from(said.split_once("next\n").unwrap()).map(String::from)
+}
+
+#[test]
+fn each_start_gives_out_the_same_process_ids() {
+    for fault in ["", "{at = '5s', relaunch = 'a'}", "{at = '5s', restart = 'a'}"] {
+        assert_eq!(in_two_starts("sh -c 'echo $PPID $$'", "(sleep 1d &)", json!({}), fault), ["2 3\n"; 2], "{fault}");
+    }
+}
+
+#[test]
+fn a_start_has_none_of_the_last_ones_mounts_and_groups() {
+    let show = "sort /proc/mounts; ls /sys/fs/cgroup; cat /sys/fs/cgroup/cgroup.subtree_control";
+    for change in [
+        "cd /sys/fs/cgroup; mkdir -p a/b; echo $$ > a/b/cgroup.procs; echo +pids > cgroup.subtree_control",
+        "mount -t tmpfs x /mnt; mount -t tmpfs x /v; mount -o remount,bind,ro /",
+        "umount -l /sys /v /run/lockstep /proc",
+        "mount --make-rprivate /; mount --move /v /opt; mount --rbind / /mnt; pivot_root /mnt /mnt/srv",
+    ] {
+        let [first, second] = in_two_starts(show, change, json!({"privileged": true, "volumes": ["/v"]}), "");
+        assert_eq!(first, second, "{change}");
+    }
+}
+
+#[test]
+fn a_start_writes_the_files_for_names_anew_unless_they_were_given() {
+    let (show, append) = ("cd /etc; cat hosts hostname resolv.conf", "echo more >> hosts; : > resolv.conf");
+    for (change, volumes) in
+        [(append, json!([])), (append, json!(["/etc"])), ("sed -i 1d hosts; rm hostname", json!([]))]
+    {
+        for fault in ["", "{at = '5s', restart = 'a'}"] {
+            let [first, second] = in_two_starts(show, change, json!({"volumes": volumes}), fault);
+            assert_eq!(first, second, "{change} {volumes} {fault}");
+        }
+    }
+    let given = json!({"volumes": ["./own:/etc/hosts"]});
+    assert_eq!(in_two_starts("cd /etc; cat hosts", append, given, ""), ["own\n", "own\nmore\n"]);
+}
+
+#[test]
+fn a_service_reads_its_limits_and_its_use_from_its_cgroup() {
+    let script = "cd /sys/fs/cgroup; cat memory.max cpu.max pids.current
+        head -c 67108864 /dev/zero > /dev/shm/x; echo $(($(cat memory.current) >> 25))
+        rm /dev/shm/x; echo $(($(cat memory.current) >> 25)) $(($(cat memory.peak) >> 25)); ! echo 1G > memory.max";
+    let (scratch, app) = (Scratch::new(), service(script, json!({"mem_limit": "256m", "cpus": 2, "shm_size": "99m"})));
+    scratch.compose(json!({"services": {"a": app, "b": service("true", json!({}))}})).passes_anywhere("c.yaml");
+    assert_eq!(scratch.stdout("c", "a"), "268435456\n200000 100000\n2\n2\n0 2\n");
+}
+
+#[test]
+fn a_service_needs_no_privilege_to_signal_its_init() {
+    let [a, b] =
+        [json!({"user": "9"}), json!({"cap_drop": ["ALL"]})].map(|keys| service("kill -CHLD 1; kill -9 1", keys));
+    Scratch::new().compose(json!({"services": {"a": a, "b": b}})).with_images(&["run", "c.yaml"]).exits(0);
+}

@@ -114,6 +114,13 @@ impl Cgroup {
         sched::review_all_claims();
     }
 
+    /// The root has the whole of the member's CPUs, so it is never throttled.
+    pub fn shown_cpu_settings(&self) -> Settings {
+        let own = self.cpu.settings();
+        let whole_ns = self.is_root().then(|| own.period_ns * u64::from(crate::machine::boot().cpus));
+        Settings { quota_ns: own.quota_ns.or(whole_ns), ..own }
+    }
+
     pub fn cpu_counts(&self) -> Counts {
         self.cpu.counts.get()
     }

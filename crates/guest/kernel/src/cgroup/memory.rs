@@ -108,7 +108,7 @@ impl FileCharge {
         }
         let writers = || process::try_current().map_or_else(super::root, |thread| thread.process.cgroup());
         let group = self.group.get_or_init(writers);
-        if bytes < before && !group.is_root() && group.memory.peak.note_release(before - bytes) {
+        if bytes < before && group.is_accounted() && group.memory.peak.note_release(before - bytes) {
             SHRUNK.borrow_mut().push(Rc::downgrade(group));
         }
         for Cgroup { memory, .. } in group.ancestry() {
@@ -164,6 +164,12 @@ fn delay_ns(high: u64, excess: u64, grown: u64) -> u64 {
 }
 
 impl Cgroup {
+    /// The agent holds the root to the member's `memory`.
+    pub fn shown_memory_settings(&self) -> Settings {
+        let whole = || Settings { max: Some(machine::boot().memory_bytes), swap_max: Some(0), ..Settings::default() };
+        if self.is_root() { whole() } else { self.memory.settings() }
+    }
+
     pub fn set_memory_settings(self: &Rc<Self>, settings: Settings) {
         self.memory.settings.set(settings);
         self.review_bounds();
@@ -185,12 +191,13 @@ impl Cgroup {
 
     /// Raises its peak and those above it. Call it before memory leaves it. This leaves no trace.
     pub fn measure_peaks(self: &Rc<Self>) {
-        let groups = core::iter::successors(Some(self), |group| group.parent.as_ref()).filter(|it| !it.is_root());
+        let groups = core::iter::successors(Some(self), |group| group.parent.as_ref()).filter(|it| it.is_accounted());
         for group in groups.filter(|group| group.controllers().contains(Controllers::MEMORY)) {
             let file_bytes = group.memory.most_file_bytes.replace(group.memory.file_bytes.get());
             group.memory.peak.measure(|precision| {
                 // A program can pass `memory.max` before it is killed, where Linux would have stopped it there.
-                let limit = group.ancestry().filter_map(|above| above.memory.settings().max).min().unwrap_or(u64::MAX);
+                let limit =
+                    group.ancestry().filter_map(|above| above.shown_memory_settings().max).min().unwrap_or(u64::MAX);
                 (process::total_bytes(&group.all_living(), precision) + file_bytes).min(limit)
             });
         }
@@ -212,8 +219,6 @@ impl Cgroup {
         while let Some(pid) = sched::sighted(|| self.watcher(thread, occasion), || self.look(host_ns, &mut used))
             && let Some(victim) = process::find(pid as u32)
         {
-            self.note(Event::Max);
-            self.note(Event::Oom);
             machine::notice(&format!(
                 "out of memory: {} was killed, since the cgroup {} went past its `memory.max` of {} MiB",
                 victim.describe(),
@@ -246,6 +251,8 @@ impl Cgroup {
 
     /// Kills a process because this group is short of memory, and with it any group inside that dies together.
     pub fn kill_for_memory(&self, victim: &Rc<Process>) {
+        self.note(Event::Max);
+        self.note(Event::Oom);
         let own = victim.cgroup();
         let groups = core::iter::successors(Some(&own), |group| group.parent.as_ref());
         let doomed = groups.filter(|group| self.contains(group) && group.memory.settings().dies_together).last();

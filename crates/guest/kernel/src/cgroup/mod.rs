@@ -104,6 +104,22 @@ pub fn power_off() {
     cpu::USED_AT_BOOT_NS.set(sched::cpu_ns());
 }
 
+/// Gives a container a new tree. A caller's commands, which live on, come along.
+pub fn renew_for_container() {
+    let root = root();
+    let groups = root.subtree().split_off(1);
+    groups.iter().flat_map(|group| group.living()).for_each(|process| root.admit(&process));
+    for group in groups.iter().rev() {
+        group.parent.iter().for_each(|parent| parent.discard_child(group));
+    }
+    root.delegated.take();
+    root.devices.clear();
+    root.pids.peak.take();
+    root.memory.peak.reset();
+    root.memory.events.iter().for_each(|count| count.set(0));
+    cpu::USED_AT_BOOT_NS.set(sched::cpu_ns());
+}
+
 /// Whether there have been any groups but the root since the boot.
 #[inline]
 pub fn is_divided() -> bool {
@@ -126,6 +142,11 @@ pub fn enforce_in_burst(thread: &Thread) {
 impl Cgroup {
     pub fn is_root(&self) -> bool {
         self.parent.is_none()
+    }
+
+    /// Whether it has limits and counts to show. A container takes the root for a group with the member's limits.
+    pub fn is_accounted(&self) -> bool {
+        !self.is_root() || crate::machine::boot().service.is_container
     }
 
     /// Itself, and then those above it.
@@ -181,11 +202,15 @@ impl Cgroup {
         if child.is_populated() || !child.children.borrow().is_empty() {
             return Err(Errno::EBUSY);
         }
+        self.discard_child(&child);
+        Ok(())
+    }
+
+    fn discard_child(&self, child: &Rc<Self>) {
         child.is_removed.set(true);
         self.cpu.add_used(child.cpu_used_ns());
         child.devices.clear();
-        self.children.borrow_mut().remove(name);
-        Ok(())
+        self.children.borrow_mut().remove(&child.name);
     }
 
     /// Those whose files it has.
@@ -279,7 +304,7 @@ impl Cgroup {
     /// Call it when it has gained a thread.
     pub fn raise_task_peaks(self: &Rc<Self>) {
         let groups = core::iter::successors(Some(self), |group| group.parent.as_ref());
-        for group in groups.filter(|it| !it.is_root() && it.controllers().contains(Controllers::PIDS)) {
+        for group in groups.filter(|it| it.is_accounted() && it.controllers().contains(Controllers::PIDS)) {
             group.pids.peak.update(|peak| peak.max(sched::off_the_clock(|| group.task_count())));
         }
     }

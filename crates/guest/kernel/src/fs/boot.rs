@@ -69,12 +69,26 @@ pub fn power_on() {
         lockstep::install_voidstar(&boot);
         super::volumes::format(&boot.service.mounts);
     } else {
+        disk::restore_names(&boot);
         for (path, name, source) in VOLATILE_FILES.take() {
             graft_entry(&make_folders(&path, 0o755), name, source);
         }
     }
     durability::power_on();
     super::volumes::offer_shared(&boot.service.mounts);
+}
+
+/// Takes away what a container does not keep from one start to the next. Its volumes must then be mounted.
+pub fn renew_for_container() {
+    initial_namespace().revert();
+    MOUNTS.iter().filter(|(_, path, ..)| !is_mounted(path)).for_each(mount_usual);
+    super::volumes::empty_memory_mounts();
+    run::show_own_folders();
+    disk::restore_names(&machine::boot());
+}
+
+fn is_mounted(path: &str) -> bool {
+    crate::vfs::find_as_kernel(path.as_bytes()).is_ok_and(|found| found.is_mount_root())
 }
 
 pub(super) fn mount_devices() {

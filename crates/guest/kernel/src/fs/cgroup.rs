@@ -64,7 +64,7 @@ impl Control {
     }
 
     fn is_in(&self, group: &Cgroup) -> bool {
-        !group.is_removed.get() && group.controllers().contains(self.needs) && (self.is_in_root || !group.is_root())
+        !group.is_removed.get() && group.controllers().contains(self.needs) && (self.is_in_root || group.is_accounted())
     }
 
     fn entry(&'static self, group: &Group) -> (u32, Body) {
@@ -73,6 +73,8 @@ impl Control {
         let reader = present.clone();
         let mut file = Text::new(move || Ok(self.read.ok_or(Errno::EINVAL)?(&reader()?).into()));
         if let Some(write) = self.write {
+            // As with `nsdelegate`, a container cannot change its own limits.
+            let write = if group.is_root() && !self.is_in_root { |_: &_, _: &_| Err(Errno::EPERM) } else { write };
             file = file.writable(move |text| write(&present()?, text.trim_end_matches('\0').trim()));
         }
         if let Some(changes) = self.changes {
@@ -85,7 +87,7 @@ impl Control {
 /// A size among the [`memory::Settings`].
 macro_rules! memory_setting {
     ($name:literal, $field:ident) => {
-        Control::new($name, MEMORY, |group| limit(group.memory.settings().$field)).set_by(|group, text| {
+        Control::new($name, MEMORY, |group| limit(group.shown_memory_settings().$field)).set_by(|group, text| {
             group.set_memory_settings(memory::Settings { $field: parse_size(text)?, ..group.memory.settings() });
             Ok(())
         })
@@ -126,7 +128,7 @@ static CONTROLS: &[Control] = &[
         _ => Err(Errno::EINVAL),
     }),
     Control::new("cpu.max", CPU, |group| {
-        let cpu::Settings { quota_ns, period_ns, .. } = group.cpu.settings();
+        let cpu::Settings { quota_ns, period_ns, .. } = group.shown_cpu_settings();
         format!("{} {}\n", limit(quota_ns.map(|ns| ns / MICROSECOND_NS)).trim_end(), period_ns / MICROSECOND_NS)
     })
     .set_by(set_quota),

@@ -100,11 +100,44 @@ pub fn format(boot: &Boot) {
     if lacks(&etc, "pam.d") && lacks(&etc, "pam.conf") {
         write_file(&make_folders(b"etc/pam.d", 0o755), "other", PAM_RULES);
     }
-    write_file(&etc, "hosts", hosts(boot));
-    write_file(&etc, "hostname", format!("{}\n", boot.hostname()));
+    for (name, text) in name_files(boot) {
+        write_file(&etc, name, text);
+    }
     write_file(&etc, "machine-id", format!("{:032x}\n", entropy::random::<u128>()));
     write_file(&etc, "nsswitch.conf", NAME_SERVICES);
-    write_file(&etc, "resolv.conf", format!("nameserver {NAME_SERVER}\n{}", boot.service.resolver));
+}
+
+fn name_files(boot: &Boot) -> [(&'static str, String); 3] {
+    let resolver = format!("nameserver {NAME_SERVER}\n{}", boot.service.resolver);
+    [("hosts", hosts(boot)), ("hostname", format!("{}\n", boot.hostname())), ("resolv.conf", resolver)]
+}
+
+/// Docker writes those files anew at each start of a container, unless it was given its own.
+pub(super) fn restore_names(boot: &Boot) {
+    let Some(etc) = root().child(b"etc").ok().flatten().filter(|_| boot.service.is_container) else { return };
+    let files = Lower::root(Layer::Files);
+    let has_etc = files.list().contains(&(b"etc"[..].into(), S_IFDIR));
+    let given = if has_etc { files.join(b"etc").list() } else { Vec::new() };
+    for (name, text) in name_files(boot).into_iter().filter(|it| given.iter().all(|own| *own.0 != *it.0.as_bytes())) {
+        let Ok(old) = etc.child(name.as_bytes()) else { continue };
+        // It stays the same file if it can, since it may be mounted over a volume.
+        if old.as_ref().is_none_or(|old| rewrite(old.inode(), text.as_bytes()).is_err())
+            && let Ok(file) = Regular::holding(text.as_bytes(), etc.volume())
+        {
+            place(&boot::root().with(etc.clone()), name.as_bytes(), S_IFREG | 0o644, Body::Regular(file));
+            old.inspect(Dentry::note_removed);
+        }
+    }
+}
+
+fn rewrite(inode: &Rc<Inode>, bytes: &[u8]) -> Result<()> {
+    let (file, mut old) = (inode.regular().ok_or(Errno::EINVAL)?, vec![0; bytes.len() + 1]);
+    let len = file.read(0, &mut Writer::kernel(&mut old))?;
+    if old[..len] == *bytes {
+        return Ok(());
+    }
+    let written = file.write(inode, 0, bytes.len(), &mut Reader::kernel(bytes))?;
+    if written == bytes.len() { file.resize(inode, written as u64) } else { Err(Errno::ENOSPC) }
 }
 
 fn hosts(boot: &Boot) -> String {

@@ -41,7 +41,9 @@ pub(super) fn show_own_folders() {
     for name in ["lockstep", lockstep::output_folder_name()] {
         let Ok(Some(folder)) = own.child(name.as_bytes()) else { continue };
         let at = try_make_folders(format!("run/{name}").as_bytes(), 0o755);
-        if at.and_then(|at| initial_namespace().add(&Mount::part(folder.dentry, MS_NOATIME), at)).is_err() {
+        let is_shown = at.as_ref().is_ok_and(|at| at.dentry.is(&folder.dentry));
+        if !is_shown && at.and_then(|at| initial_namespace().add(&Mount::part(folder.dentry, MS_NOATIME), at)).is_err()
+        {
             machine::notice(&format!("/run/{name} was not mounted, since a file is in the way"));
         }
     }

@@ -107,7 +107,7 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
 }
 
 /// Gives a container a new `/dev`, and takes away each tmpfs with what is mounted in it, for [`mount_volumes`] to renew.
-pub fn empty_memory_mounts() {
+pub(super) fn empty_memory_mounts() {
     let boot = machine::boot();
     let in_memory = boot.service.mounts.iter().enumerate().filter(|(_, wanted)| wanted.folder.is_none());
     in_memory.filter_map(|(nth, _)| mounted(nth)).for_each(|mount| mount.dissolve());

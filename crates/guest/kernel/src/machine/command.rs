@@ -73,7 +73,8 @@ fn launch(run: u64) {
         crate::vfs::shared::settle_all();
         let is_as_asked = shutdown::has_begun() && [0, 128 + SIGTERM as i32].contains(&code);
         if !is_as_asked {
-            let is_left = |process: &Rc<process::Process>| process.launch == FIRST_PROCESS.get() && process.is_alive();
+            let is_left =
+                |process: &Rc<process::Process>| process.launch.id() == FIRST_PROCESS.get() && process.is_alive();
             if power::boot().service.sends_news
                 && (service::awaits_health() || signal_faults::have_hit() || process::all().iter().any(is_left))
             {
@@ -93,14 +94,12 @@ fn launch(run: u64) {
     });
     let (command, outputs) = (power::boot().command.clone(), [Stream::Stdout, Stream::Stderr].map(console::open));
     if power::boot().service.is_container {
-        // Docker numbers each start afresh, so a stale pid file names the command itself.
-        crate::ns::initial().pid.give_again(FIRST_PROCESS.get());
+        // Docker numbers each start afresh, so a stale pid file names a live process.
+        crate::ns::initial().pid.count_from(FIRST_PROCESS.get());
+        crate::ns::initial().mount.mark();
     }
-    FIRST_PROCESS.set(process::launch(Launch {
-        stdin,
-        prelude: wait_out_skew,
-        ..Launch::new(command, outputs, on_exit)
-    }));
+    FIRST_PROCESS
+        .set(process::launch(Launch { stdin, prelude: wait_out_skew, ..Launch::new(command, outputs, on_exit) }).id());
 }
 
 /// Machines that are switched on together do not start together, so the seed says who is first.

@@ -17,7 +17,10 @@ pub fn heir_of_init() -> Option<Rc<Process>> {
 /// A machine's init ignores signals, as systemd does those of an orphan that has taken it for its parent.
 /// But BusyBox's commands have no other way to ask, so theirs are obeyed.
 pub fn signal_init(sender: &Thread, signal: u32) -> Result<()> {
-    sender.credentials().require(CAP_KILL)?;
+    let credentials = sender.credentials();
+    if ![credentials.uid.real, credentials.uid.effective].contains(&0) {
+        credentials.require(CAP_KILL)?;
+    }
     let command: &[u8] = match signal {
         SIGTERM => b"reboot",
         SIGUSR1 => b"halt",

@@ -3,6 +3,7 @@
 use super::{command, console, outbox, power};
 use crate::{
     fs,
+    ns::{self, Pid},
     prelude::*,
     process::{self, Launch, Status},
     sched::{self, NEVER, TaskKind, clock},
@@ -26,7 +27,7 @@ type Deferred = Vec<Box<dyn FnOnce()>>;
 /// Set from a boot until its volumes are mounted.
 static DEFERRED: Global<RefCell<Option<Deferred>>> = Global::new(RefCell::new(None));
 /// The first process of each test command that runs, by its id.
-static TESTS: Global<RefCell<BTreeMap<u32, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
+static TESTS: Global<RefCell<BTreeMap<u32, Pid>>> = Global::new(RefCell::new(BTreeMap::new()));
 /// Whether the command has been started in this boot.
 static HAS_STARTED: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether some mounts wait for that.
@@ -55,9 +56,10 @@ pub(super) fn power_on() {
 /// Docker keeps nothing in memory from one start of a container to the next.
 pub(super) fn prepare_start() {
     if HAS_STARTED.replace(true) && power::boot().service.is_container && !is_mounting() {
-        crate::ns::renew_for_container();
+        ns::renew_for_container();
+        crate::cgroup::renew_for_container();
         HAS_SYSCTLS.set(false);
-        fs::empty_memory_mounts();
+        fs::renew_for_container();
         mount_volumes();
     } else if LACKS_MOUNTS.get() {
         mount_volumes();
@@ -173,7 +175,7 @@ fn run_unseen(run: u64, command: &[String], overrides: Overrides, deadline_ns: u
     exit.get().or(Some(128 + SIGKILL as i32))
 }
 
-fn kill_launch(pid: u32) {
+fn kill_launch(pid: Pid) {
     let launched = process::all().into_iter().filter(|process| process.launch == pid);
     launched.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
 }

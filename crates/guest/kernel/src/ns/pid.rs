@@ -48,12 +48,10 @@ impl PidNamespace {
         self.last_number.get().max(self.resume_after.get())
     }
 
-    /// Makes a number the next, if it is free. The rest go on as they would have.
-    pub fn give_again(&self, number: u32) {
-        if number > INIT_PID && !self.taken.borrow().contains_key(&number) {
-            self.resume_after.set(self.last_number());
-            self.last_number.set(number - 1);
-        }
+    /// Gives out the free numbers from this one on.
+    pub fn count_from(&self, number: u32) {
+        self.resume_after.take();
+        self.last_number.set(number.saturating_sub(1).max(INIT_PID));
     }
 
     pub(super) fn new_child(self: &Rc<Self>) -> Result<Rc<Self>> {

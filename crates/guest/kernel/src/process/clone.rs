@@ -194,7 +194,7 @@ fn new_process(thread: &Thread, pid: &Pid, request: &Request, group: &Rc<Cgroup>
         maker: if request.has(CLONE_PARENT) { source.maker.clone() } else { Rc::downgrade(&thread.to_rc()).into() },
         group: source.group.clone(),
         session: source.session.clone(),
-        launch: source.launch,
+        launch: source.launch.clone(),
         exit_signal: exit_signal.into(),
         program: source.program.clone(),
         oom_adjustment: source.oom_adjustment.clone(),

@@ -41,13 +41,13 @@ impl Launch {
     }
 }
 
-/// Starts a command and returns its process id. It may be called outside any task.
-pub fn launch(launch: Launch) -> u32 {
+/// Starts a command and names its first process. It may be called outside any task.
+pub fn launch(launch: Launch) -> ns::Pid {
     let Launch { command, stdin, stdout, stderr, on_exit, prelude, overrides } = launch;
     let namespaces = ns::initial();
     let pid = namespaces.pid.new_pid().expect("the kernel is the first process here, and never ends");
     let process =
-        Rc::new(Process { on_exit: RefCell::new(Some(on_exit)), launch: pid.id(), ..Process::new(pid.clone()) });
+        Rc::new(Process { on_exit: RefCell::new(Some(on_exit)), launch: pid.clone(), ..Process::new(pid.clone()) });
     cgroup::root().admit(&process);
     machine::boot().service.limits.iter().for_each(|(resource, limits)| process.begin_with_limit(*resource, *limits));
     let inheritance = Inheritance {
@@ -71,7 +71,7 @@ pub fn launch(launch: Launch) -> u32 {
         }
         prelude();
     });
-    pid.id()
+    pid
 }
 
 fn start(

@@ -96,8 +96,8 @@ pub struct Process {
     pub(super) children: RefCell<Vec<Rc<Process>>>,
     pub(super) group: RefCell<Pid>,
     pub(super) session: RefCell<Pid>,
-    /// The id of the launched command that it descends from.
-    pub launch: u32,
+    /// The first process of the launched command that it descends from, which may have ended.
+    pub launch: Pid,
     /// What its parent is sent when it ends, or zero.
     pub(super) exit_signal: Cell<u32>,
     /// When it last began another program, if it has.

@@ -156,7 +156,10 @@ fn kill(sender: &Thread, pid: i32, signal: u32) -> Result<()> {
                 }
                 vec![command]
             }
-            _ => return machine::signal_init(sender, signal),
+            _ if signal > LAST_SIGNAL => return Err(Errno::EINVAL),
+            // Init runs as the command's user.
+            Some(command) => return send_as(sender, &command, None, Info::of_sender(0, SI_USER as i32, sender)),
+            None => return machine::signal_init(sender, signal),
         },
         1.. => vec![sender.or_other(pid)?.process.clone()],
         0 => process::in_group(caller.group()),

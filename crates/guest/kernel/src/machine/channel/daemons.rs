@@ -34,7 +34,7 @@ pub(super) fn alone_hold(outputs: &[Rc<OpenFile>]) -> bool {
 
 /// A session counts only while its leader lives, since `su` too makes one for the command that it runs.
 fn shows_sign(process: &Process) -> bool {
-    process.session() == process.pid && process.pid != process.launch
+    process.session() == process.pid && process.numbers != process.launch
         || process.signals.ignored().has(SIGHUP)
         || files(process).iter().any(|it| net::is_serving(it))
 }

@@ -5,11 +5,13 @@ use super::{CHANNELS, Channel, daemons, relay};
 use crate::{
     file::OpenFile,
     io::pipe,
+    ns::Pid,
     prelude::*,
     process::{self, Launch, Process},
     sched::{Events, clock},
     time::SECOND_NS,
 };
+use core::cell::OnceCell;
 use lockstep_device::{
     FromGuest, LEFT_TO_DAEMONS, Stream,
     layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES},
@@ -20,7 +22,7 @@ const SILENCES_NS: [u64; 2] = [2 * SECOND_NS, 5 * SECOND_NS];
 
 #[derive(Default)]
 pub(super) struct Command {
-    pid: Cell<Option<u32>>,
+    pid: OnceCell<Pid>,
     exit_code: Cell<Option<i32>>,
     open_outputs: Cell<u32>,
     silent_since_ns: Cell<u64>,
@@ -34,13 +36,13 @@ impl Command {
 
     /// What a command has left behind is a daemon, and stays.
     pub(super) fn kill_unless_exited(&self) {
-        self.pid.get().filter(|_| self.exit_code.get().is_none()).into_iter().for_each(process::kill_session);
+        self.pid.get().filter(|_| self.exit_code.get().is_none()).inspect(|pid| process::kill_session(pid.id()));
     }
 }
 
 /// Whether it descends from a command whose caller still listens.
 pub fn is_callers(process: &Process) -> bool {
-    CHANNELS.borrow().values().any(|channel| channel.command.pid.get() == Some(process.launch))
+    CHANNELS.borrow().values().any(|channel| channel.command.pid.get() == Some(&process.launch))
 }
 
 /// The end of the children that a command has left must not pass for the end of their output.
@@ -72,7 +74,7 @@ impl Channel {
         let channel = self.clone();
         let on_exit = Box::new(move |code| channel.note_exit(code));
         let launch = Launch { stdin: Some(stdin), ..Launch::new(command, [stdout, stderr], on_exit) };
-        self.command.pid.set(Some(process::launch(launch)));
+        self.command.pid.get_or_init(|| process::launch(launch));
     }
 
     /// What the pipes hold goes out now on a second window, so that no pause or power-off finds it still here.

@@ -1,7 +1,7 @@
 //! A tree of mounts, and Linux's rules for changing one.
 
 use super::{
-    Mount, PLACED, Propagation,
+    Flags, Mount, PLACED, Propagation,
     propagation::{Likeness, receivers},
 };
 use crate::{
@@ -17,6 +17,21 @@ pub struct MountNamespace {
     /// Lies unseen under `/`, so that the root too has a place that `pivot_root` can give to another mount.
     pub(super) base: Rc<Mount>,
     pub(super) changes: Rc<Changes>,
+    marked: RefCell<Option<Marked>>,
+}
+
+/// How a tree once was.
+struct Marked {
+    root: Rc<Mount>,
+    /// Each mount's flags, and whether its volume was read-only.
+    mounts: BTreeMap<Seat, (Flags, bool)>,
+}
+
+/// A mount's id, its parent's, and the key of the entry that it covers.
+type Seat = (u32, Option<(u32, u64)>);
+
+fn seat(mount: &Mount) -> Seat {
+    (mount.id, mount.point().map(|point| (point.mount.id, point.dentry.key())))
 }
 
 impl MountNamespace {
@@ -31,8 +46,8 @@ impl MountNamespace {
     }
 
     fn of_tree(base: Rc<Mount>) -> Rc<Self> {
-        let namespace =
-            Rc::new(Self { identity: Default::default(), base, changes: Rc::new(Changes::cleared_by_polling()) });
+        let (identity, marked) = Default::default();
+        let namespace = Rc::new(Self { identity, base, changes: Rc::new(Changes::cleared_by_polling()), marked });
         namespace.adopt(&namespace.base);
         namespace
     }
@@ -44,6 +59,30 @@ impl MountNamespace {
 
     pub fn root(&self) -> Path {
         self.base.root().topmost()
+    }
+
+    /// Notes the tree as it is, for [`revert`](Self::revert).
+    pub fn mark(&self) {
+        let describe = |mount: &Rc<Mount>| (seat(mount), (mount.flags.get(), mount.volume().is_read_only.get()));
+        let mounts = self.base.subtree().iter().map(describe).collect();
+        self.marked.replace(Some(Marked { root: self.root().mount, mounts }));
+    }
+
+    /// Puts the root and all flags back, and unmounts what has been mounted or moved since. What is gone stays so.
+    pub fn revert(&self) {
+        let Some(Marked { root, mounts }) = self.marked.take() else { return };
+        root.lift();
+        root.place(&self.base.root());
+        self.base.namespace().inspect(|this| this.adopt(&root));
+        for mount in self.base.subtree() {
+            match mounts.get(&seat(&mount)) {
+                Some(&(flags, is_read_only)) => {
+                    mount.flags.set(flags);
+                    mount.volume().is_read_only.set(is_read_only);
+                }
+                None => mount.dissolve(),
+            }
+        }
     }
 
     /// A new namespace with a copy of each mount. `context`, which no other thread may share, moves into it.
