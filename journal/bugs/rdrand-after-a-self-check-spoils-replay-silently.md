@@ -33,4 +33,4 @@ A third model asked when a reader is known to be done with a mark, and not wheth
 - **Cost:** A few faults for each marked page and check. It was not measured.
 - **Left, by reading:** A file whose code is given another protection, and a page that had run where the reader stops short of the wire above. They go with [the other unsearched code](rdrand-spoils-replay-silently.md).
   A check would see a mark if it first ran that page while it was reading the same page below the mark.
-  A tester, also a model, showed three more: a check that reads backwards, over 64 checks, and pages that are dropped after one. `reproducers/open/rdrand-after-some-self-checks-spoils-replay-silently.sh` has them, and only the first still shows.
+  A tester, also a model, showed three more: a check that reads backwards, over 64 checks, and pages that are dropped after one. `reproducers/open/rdrand-after-some-self-checks-spoils-replay-silently.sh` has them, all mended, and the reader that stops short.

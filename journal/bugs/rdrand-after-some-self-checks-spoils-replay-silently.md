@@ -6,9 +6,9 @@
 
 **Cause.** The marks on such instructions were not put back.
 
-**Fix.** The last two are mended. **A backward read is open.** [The first bug's file](rdrand-after-a-self-check-spoils-replay-silently.md) has the design.
+**Fix.** All three are mended. A read of a wire's last 64 bytes is taken for a reader that goes down, and has passed the marks above. **A reader that stops on a marked page that has run is open**, since nothing shows that it is done. [The first bug's file](rdrand-after-a-self-check-spoils-replay-silently.md) has the design.
 
-**Test.** Its script, in `reproducers/open`.
+**Test.** `telltales::so_are_they_after_it_has_read_itself_backwards`, and for what is open the script in `reproducers/open`.
 
 **Cost.** Not measured.
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: `rdrand` spoils a replay with no word in the report if a large program with AES code has read its page backwards, after that page had run.
+# Known issue: `rdrand` spoils a replay with no word in the report if a large program with AES code has read up to its page and stopped there, after that page had run.
 # Expects: a run replays exactly, or its report says why not. CONTROL=1 checks once, upwards.
 # Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -20,14 +20,14 @@ extern unsigned char lo[], hi[], __executable_start[]; void used(void); long dra
 int main(int count, char **words) {
     int how = atoi(getenv("CONTROL")) ? 0 : words[1][0]; long n = hi - lo; volatile unsigned char *code = lo;
     used();
-    for (int round = 0; round < (how == 'o' ? 70 : 1); round++) for (long i = 0; i < n; i++) code[how == 'b' ? n - 1 - i : i];
+    for (int round = 0; round < (how == 'o' ? 70 : 1); round++) for (long i = 0; i < n; i++) code[how == 'b' ? n - 1 - i : how == 's' ? i % (20 * 4096) : i];
     if (how == 'd') madvise(lo, n, MADV_DONTNEED);
     printf("%lx\n", draw());
 }
 END
 gcc -O1 -w a.c -o app/a || exit 2
 shows=0
-for how in often backward dropped; do
+for how in often backward dropped short; do
     cat > $how.toml <<END
 [[member]]
 name = "m"

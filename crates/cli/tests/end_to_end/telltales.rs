@@ -129,6 +129,15 @@ fn its_telltales_are_still_named_after_it_has_checked_itself() {
 }
 
 #[test]
+fn so_are_they_after_it_has_read_itself_backwards() {
+    let scratch = compiled(&["-DPADDING=\"100000\"", "-DTAIL", "-lm"]);
+    scratch.run(&program_episode("1m", &["backwards", "draws"]), &[]).ok();
+    assert!(scratch.report("episode")["not_replayable"].to_string().contains("lsl"));
+    scratch.run(&program_episode("1m", &["backwards"]), &[]).ok();
+    scratch.check_replay("episode", &[]);
+}
+
+#[test]
 fn a_loop_that_reads_its_own_code_replays() {
     let scratch = Scratch::new();
     scratch.compile("programs/own_code.c", &["-pthread"]);

@@ -95,6 +95,10 @@ int main(int count, char **arguments) {
         // A check in several streams reads the mark after what lies above it.
         if (*draw != 0x0f) return 1;
         if (count > 3) ((void (*)(void))draw)();
+    } else if (!strcmp(arguments[1], "backwards")) {
+        ((void (*)(void))(draw + 3))();
+        for (int offset = 50000; offset > -50000; offset--) value += draw[offset];
+        if (count > 2) ((void (*)(void))draw)();
 #endif
     } else if (!strcmp(arguments[1], "lsl")) {
         __asm__ volatile("lsl %k1, %k0" : "+r"(value) : "r"(0x7b));

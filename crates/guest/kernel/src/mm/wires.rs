@@ -24,6 +24,8 @@ const LONGEST_SMALL_BYTES: usize = 64 << 10;
 /// A reader is past a page when it comes to the first bytes of the second after it. One load can span two.
 const PASSED_BYTES: usize = 2 * PAGE;
 const FIRST_BYTES: usize = 256;
+/// One that comes to the last bytes of a wire goes down, and is past all that lies above.
+const LAST_BYTES: usize = 64;
 /// A space's marks come back only so often, since code with a table on each side of one would fault at both for ever.
 const MOST_RETURNS: u32 = 64;
 
@@ -160,12 +162,14 @@ impl AddressSpace {
         self.withdraw_patches(&region.clipped(&(page..region.end)));
         self.bar_again(&(page..region.end));
         let mut wires = self.wires.borrow_mut();
-        let behind = region.start..(page + PAGE - PASSED_BYTES).max(region.start);
+        let goes_down = address - page >= PAGE - LAST_BYTES;
+        let below = region.start..(page + PAGE - PASSED_BYTES).max(region.start);
+        let behind = if goes_down && wires.unmarked(below.clone(), true).is_empty() { page..region.end } else { below };
         let passed = wires.unmarked(behind.clone(), true);
         if passed.is_empty() {
             return;
         }
-        if address - page >= FIRST_BYTES || wires.returns == MOST_RETURNS {
+        if address - page >= FIRST_BYTES && behind.start != page || wires.returns == MOST_RETURNS {
             // It holds a table, so it can be no wire.
             return wires.running.insert(page..page + PAGE);
         }
