@@ -10,6 +10,6 @@
 
 **Test.** Its script, in `reproducers/mended`.
 
-**Cost.** With free computing, a page that is stored to again after that is not counted, [as one that is only read](free-computing-counts-no-page-read-from-a-file.md).
+**Cost.** With free computing, a page that is stored to again after that is counted only in a mapping of 4 MiB or more, [as one that is only read](free-computing-counts-no-page-read-from-a-file.md).
 
 **What failed, or was rejected.** Protecting the range anew was not tried.

@@ -9,5 +9,5 @@
 - **Cost:** About 70 µs of real time for a reading of `/proc/self/stat` that is not cached: 3,000 took 425 to 462 ms, against 188 to 271. That is a debug build against a release, three alternate runs on a crowded machine.
   1,500 short commands took 1.7 to 2.8 s against 1.6 to 2.0, and 100 starts of Python 3.3 to 3.5 against 1.7 to 3.4, which is too noisy to give a figure.
   The kubeadm test took 392 s against 292 at 2e82ad86, in one pair of runs side by side. That too is debug against release, and has every change since, so the share of this one is not known.
-- **Left:** [Free computing](free-computing-counts-no-page-read-from-a-file.md). A process that maps under 4 MiB of files and was never listed for another reason leaves them out, which spares most short commands a request to the sandbox.
+- **Left:** [Free computing](free-computing-counts-no-page-read-from-a-file.md), which was mended later. A process that maps under 4 MiB of files and was never listed for another reason leaves them out, which spares most short commands a request to the sandbox.
   Pages that a write to the file, or a `MAP_FIXED` over them, takes away between two listings are missed.

@@ -6,4 +6,4 @@
 - **Fix:** The others move too if their own copies lie in 64 runs or more, up to the size of the member's `memory`. The process must still have 4,000 runs in all.
 - **Test:** `memory::so_does_rewriting_the_file_under_one_that_was_opened_read_only`.
 - **Cost:** Such a file is copied into the store once, even if it is never written. Not timed.
-- **Left:** [A larger one, and a fork of the cluster](rewriting-a-scattered-mapping-in-a-branch-kills-workers.md).
+- **Mended later:** [A larger one, and a fork of the cluster](rewriting-a-scattered-mapping-in-a-branch-kills-workers.md).

@@ -2,7 +2,7 @@
 
 use crate::{
     snapshots::{BRANCHES, check_like_a_plain_fork},
-    support::{Scratch, programs::program_episode},
+    support::{Scratch, members::verdict_member, programs::program_episode},
 };
 
 #[test]
@@ -14,4 +14,27 @@ fn a_page_that_is_not_cached_waits_for_the_disk_or_gives_a_bus_error() {
         let keys = format!("computing = 'free'\ndate = '2030-01-01T00:00:00Z'\nseed = 1\nfork_at = '{at}'\n");
         check_like_a_plain_fork(&scratch, &(keys + &episode + BRANCHES), &[]);
     }
+}
+
+#[test]
+fn a_file_that_was_given_leaves_the_cache_once_it_has_changed() {
+    let script = "test -e /again || { echo more >> /seed; touch /again; sync; sleep 99; }; ! cat /seed";
+    let faults = "fault = [{at = '9s', disk = {member = 'm', fail_reads = 1.0}}, {at = '9s', restart = 'm'}]";
+    let member = verdict_member("m", &["sh", "-c", script]);
+    Scratch::new().write("seed", "x").run(&format!("{faults}\n{member}files = {{'/seed' = 'seed'}}"), &[]).ok();
+}
+
+#[test]
+fn pages_that_are_paged_out_leave_the_process_and_the_cache() {
+    let program = "import mmap, os, signal
+file = os.open('/table', os.O_RDWR | os.O_CREAT); os.write(file, b'x' * (32 << 20)); os.fsync(file)
+table, resident = mmap.mmap(file, 0), lambda: int(open('/proc/self/statm').read().split()[1]) >> 8
+table[::4096]; before = resident()
+table.madvise(21); more = mmap.mmap(-1, 1)
+assert before - resident() > 24
+with open('/run/lockstep/fault', 'w') as faults: print('disk = {member = \"m\", fail_reads = 1}', file=faults)
+if not os.fork(): os._exit(table[0])
+assert os.WTERMSIG(os.wait()[1]) == signal.SIGBUS";
+    let member = verdict_member("m", &["python3", "-c", program]);
+    Scratch::new().run(&format!("computing = 'free'\nguest_faults = true\n{member}"), &[]).ok();
 }

@@ -26,6 +26,12 @@ for mib in range(1, 20):
     assert!((38 << 10..50 << 10).contains(&last_kib), "{first}");
 }
 
+#[test]
+fn loads_from_mapped_files_count_with_free_computing_too() {
+    let episode = format!("computing = 'free'\n{}", program_episode("1m", &[]));
+    Scratch::new().compile("guest/memory_peaks.c", &[]).run(&episode, &[]).exits(0);
+}
+
 fn holding(way: &str, keys: &str) -> (Scratch, String) {
     let scratch = Scratch::new();
     scratch.compile("programs/holdings.c", &[]);
@@ -107,6 +113,25 @@ assert [os.wait()[1] for _ in range(4)] == [0] * 4";
     scratch.shell("yes | head -c 32M > table");
     let member = verdict_member("m", &["python3", "-c", saver]);
     scratch.run(&format!("{member}memory = '96MiB'\nfiles = {{ '/table' = 'table' }}\n"), &[]).exits(0);
+}
+
+#[test]
+fn so_does_rewriting_it_in_a_branch_until_the_workers_store_to_them() {
+    let rewriter = "import mmap, os, time
+table = mmap.mmap(os.open('/table', os.O_RDONLY), 96 << 20, mmap.MAP_PRIVATE)
+table[4096::8192] = b'e' * 12288
+if not os.fork():
+    time.sleep(3); assert table[::4096 * 101] == b'se' * 122
+    table[4096::8192] = b'f' * 12288; time.sleep(2); os._exit(0)
+def free_mib(): time.sleep(1.1); return int(open('/proc/meminfo').read().split()[4]) >> 10
+before, file = free_mib(), os.open('/table', os.O_WRONLY)
+for _ in range(96): os.write(file, b's' * (1 << 20))
+assert before - free_mib() < 8 and before - free_mib() > 44 and os.wait()[1] == 0";
+    let scratch = Scratch::new();
+    scratch.shell("yes | head -c 96M > table");
+    let member = verdict_member("m", &["python3", "-c", rewriter]);
+    let keys = "files = { '/table' = 'table' }\n[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'";
+    scratch.run(&format!("computing = 'free'\nfork_at = '1s'\n{member}{keys}"), &[]).exits(0);
 }
 
 #[test]

@@ -141,3 +141,20 @@ fn a_file_that_no_other_service_reaches_can_be_stored_to() {
     let said = ["stored\n".to_owned() + &"refused\n".repeat(5), "stored\n".repeat(2)];
     assert_eq!(["app", "proxy"].map(|name| scratch.stdout("c", name)), said);
 }
+
+#[test]
+fn a_mapping_may_become_writable_where_it_could_have_begun_so() {
+    let script = "cd /v; echo 1 > own; /map <> own; grep 2 own; ! /map <> both";
+    let services = json!({
+        "a": service(script, json!({"volumes": ["./v:/v"]})),
+        "b": service("true", json!({"volumes": ["./v/both:/both"]})),
+    });
+    let (scratch, body) =
+        (Scratch::new(), "char *at = mmap(0, 1, 1, MAP_SHARED, 0, 0); return mprotect(at, 1, 3) || !++*at;");
+    scratch
+        .compose(json!({"services": services}))
+        .write("map.c", format!("#include <sys/mman.h>\nint main() {{ {body} }}"));
+    scratch.shell("mkdir v; echo 1 > v/both; cc -static -o images/box/map map.c");
+    scratch.with_images(&["run", "c.yaml"]).exits(0);
+    assert!(scratch.report("c").to_string().contains("a writable shared mapping"));
+}

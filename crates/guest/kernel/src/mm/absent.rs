@@ -3,8 +3,14 @@
 //! A new mapping of a file that is not all in the member's cache starts *absent*, with no access on the host. A fault there ends a
 //! burst and fetches its page, and the cached pages around that are then opened. The kernel's own loads leave absent pages as they are,
 //! so a replay has the same ones. Code is never absent.
+//!
+//! With free computing a large mapping starts absent anyway, and opens a block at a time, so that [its loads](super::file_pages) are known.
 
-use super::{AddressSpace, Region, census::common, fault, page_floor};
+use super::{
+    AddressSpace, Region,
+    census::{blocks_around, common},
+    fault, file_pages, page_floor,
+};
 use crate::{prelude::*, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_EXEC, SIGSEGV};
@@ -18,13 +24,22 @@ const MOST_RUNS: usize = 4000;
 impl AddressSpace {
     /// Call it when a program has gained these addresses.
     pub(super) fn close_uncached(&self, range: &Range<usize>) {
-        let Some(part) = self.region_at(range.start).map(|region| region.clipped(range)) else { return };
+        let Some(region) = self.region_at(range.start) else { return };
+        let part = region.clipped(range);
         let is_data = part.extent().is_some() && part.protection & PROT_EXEC == 0 && !part.backed().is_empty();
-        if is_data && part.file.as_ref().is_some_and(|it| vfs::cached_around(it, part.offset).end < part.offsets().end)
-        {
+        let is_uncached = |file| vfs::cached_around(file, part.offset).end < part.offsets().end;
+        if is_data && (part.file.as_ref().is_some_and(is_uncached) || region.are_loads_trapped()) {
             self.make_room_on_host();
             self.absent.borrow_mut().insert(part.backed());
             self.bar_again(range);
+        }
+    }
+
+    /// Call it when a part of a mapping no longer has its file's pages. One that may have copies stays open.
+    pub(super) fn close_again(&self, part: &Region) {
+        if !part.borrows && part.extent().is_some() {
+            self.unguard(&part.backed());
+            self.close_uncached(&(part.start..part.end));
         }
     }
 
@@ -66,6 +81,7 @@ impl AddressSpace {
             let Some(rest) = self.region_at(part.start).zip(run).map(|(region, run)| region.clipped(&run)) else {
                 continue;
             };
+            let rest = if file_pages::host_tells_of_loads() { rest } else { rest.clipped(&blocks_around(range)) };
             let Some(file) = &rest.file else { continue };
             let cached = super::overlap(&vfs::cached_around(file, rest.offset_of(part.start)), &rest.offsets());
             self.open_absent(&(rest.address_of(cached.start)..rest.address_of(cached.end)));
@@ -87,5 +103,10 @@ pub fn pass_absent(fault: Fault) -> Option<Fault> {
     let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
     let run = space.absent.borrow().get(&page)?.clone();
     let wanted = if space.absent.borrow().len() > MOST_RUNS { run } else { page..page + PAGE };
-    space.fetch(&wanted).is_err().then(|| fault::bus_error(fault))
+    let outcome = space.fetch(&wanted);
+    // A first store is counted by itself.
+    if outcome.is_ok() && (fault.error_code & fault::IS_WRITE == 0 || space.stored.borrow().contains(&page)) {
+        space.region_at(page).inspect(|it| space.note_loads(&it.clipped(&blocks_around(&(page..page + 1)))));
+    }
+    outcome.is_err().then(|| fault::bus_error(fault))
 }

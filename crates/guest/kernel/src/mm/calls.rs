@@ -120,7 +120,20 @@ fn mprotect(_: &Thread, address: usize, len: usize, protection: u32) -> Result<(
     if protection & PROT_GROWSDOWN != 0 {
         range.start = space.region_at(address).ok_or(Errno::ENOMEM)?.start;
     }
+    if protection & PROT_WRITE != 0 {
+        ask_for_stores(&space, &range)?;
+    }
     space.protect(range.clone(), protection & ACCESS).map(|()| space.fill_if_locking(&range))
+}
+
+/// A shared volume decides only when a mapping first asks to store. The mappings may change while its lease is awaited.
+fn ask_for_stores(space: &AddressSpace, range: &Range<usize>) -> Result<()> {
+    let barred = || space.within(range).into_iter().filter(|part| !part.may_write);
+    barred().filter_map(|part| part.file).try_for_each(|file| vfs::await_current(&file))?;
+    for part in barred().filter(|part| part.file.as_ref().is_some_and(vfs::allows_stores_after_all)) {
+        space.record(Region { may_write: true, ..part });
+    }
+    Ok(())
 }
 
 fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, target: usize) -> Result {
@@ -241,7 +254,7 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
         return Err(machine::unsupported(&format!("madvise {advice}"), Errno::EINVAL));
     }
     let (space, range) = (AddressSpace::current(), pages(address, len)?);
-    if matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED | MADV_FREE | MADV_REMOVE) {
+    if matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED | MADV_FREE | MADV_REMOVE | MADV_PAGEOUT) {
         space.before_release(&range);
     }
     // As on Linux, the parts that are mapped take the advice even if others are not.
@@ -254,9 +267,14 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             }
             MADV_DONTNEED | MADV_DONTNEED_LOCKED if part.borrows => {
                 space.census.note_discarded(&(part.start..part.end));
-                space.map_on_host(&part)?;
+                space.map_on_host(&part).map(|()| space.close_uncached(&(part.start..part.end)))?;
             }
-            MADV_DONTNEED | MADV_DONTNEED_LOCKED => space.discard(&part)?,
+            MADV_DONTNEED | MADV_DONTNEED_LOCKED => space.discard(&part).map(|()| space.close_again(&part))?,
+            // There is no swap for other pages to go to.
+            MADV_PAGEOUT if part.extent().is_some() && !part.borrows && !part.is_of_memory_file() => {
+                part.file.iter().try_for_each(|file| vfs::evict_mapped(file, &part.offsets()))?;
+                space.discard(&part).map(|()| space.close_again(&part))?;
+            }
             // Lazily freed pages would count against the member's cap.
             MADV_FREE if anonymous => space.discard(&part)?,
             MADV_REMOVE if !(anonymous || part.shared && part.may_write) => return Err(Errno::EACCES),

@@ -107,6 +107,10 @@ pub(super) fn common(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
     one.start.max(other.start)..one.end.min(other.end)
 }
 
+pub(super) fn blocks_around(run: &Range<usize>) -> Range<usize> {
+    run.start & !(BLOCK_BYTES - 1)..run.end.next_multiple_of(BLOCK_BYTES)
+}
+
 pub(super) fn shifted(range: Range<usize>, by: usize) -> Range<usize> {
     range.start.wrapping_add(by)..range.end.wrapping_add(by)
 }
@@ -206,6 +210,11 @@ impl Census {
     /// In how many runs its listed pages lie in a range.
     pub fn private_runs_in(&self, range: &Range<usize>) -> usize {
         self.private.borrow().overlapping(range).count()
+    }
+
+    /// Whether a range has pages that a relative may have too.
+    pub fn has_inherited(&self, range: &Range<usize>) -> bool {
+        self.private.borrow().overlapping(range).any(|(_, origin)| origin.era != self.era.get())
     }
 
     /// The parts of a range that are on its list.
@@ -454,11 +463,10 @@ impl AddressSpace {
         }
         let used_in = |region: &Region| {
             let (used, range) = (self.census.used.borrow(), region.start..region.end);
-            let block = |run: &Range<usize>| run.start & !(BLOCK_BYTES - 1)..run.end.next_multiple_of(BLOCK_BYTES);
-            let blocks: RangeSet<_> = used.overlapping(&range).map(|run| common(&block(run), &range)).collect();
+            let blocks: RangeSet<_> = used.overlapping(&range).map(|run| common(&blocks_around(run), &range)).collect();
             Some(shared(region)?.bytes_in(region.offsets()).min(blocks.iter().map(|run| run.len() as u64).sum()))
         };
-        regions.iter().filter_map(used_in).sum::<u64>() + self.census.file_bytes_in(&(0..GUEST_END)) as u64
+        regions.iter().filter_map(used_in).sum::<u64>() + self.uncopied_bytes_in(&(0..GUEST_END)) as u64
     }
 
     fn list_shared(&self) {

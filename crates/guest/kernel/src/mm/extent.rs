@@ -20,6 +20,8 @@ const LEAST_CHUNK_BYTES: u64 = 64 << 10;
 const CHUNKS_PER_DOUBLING: u64 = 2048;
 /// Stores that go through a file in order open this share of their run ahead, which saves most of their faults.
 const AHEAD_SHARE: u64 = 32;
+/// To part shared pages takes a fork of each relative, so a write that does renews this much more.
+const PARTED_AHEAD_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Home {
@@ -46,7 +48,9 @@ pub struct Extent {
     pub(super) was_borrowed: Cell<bool>,
     /// The chunks of which one may still show an earlier home, whose pages are the same but for those that it has stored to.
     old_views: RefCell<RangeSet<u64>>,
-    /// Some of those pages are in the top layer.
+    /// Renewing those has just made [twins](super::twins).
+    pub(super) has_parted: Cell<bool>,
+    /// Some borrowed pages are in the top layer.
     pub(super) top_is_borrowed: Cell<bool>,
     /// Its holes may have been given pages.
     pub(super) top_was_mapped: Cell<bool>,
@@ -212,7 +216,12 @@ impl Extent {
         let (before, outcome, after) = (contents()?, change(), contents()?);
         let pairs = pages.clone().step_by(PAGE).zip(before.chunks(PAGE).zip(after.chunks(PAGE)));
         let changed = pairs.filter(|(_, (old, new))| old != new).map(|(page, _)| page..page + PAGE as u64).collect();
-        self.renew_views(range, Some(&changed)).and(outcome)
+        self.has_parted.set(false);
+        self.renew_views(range, Some(&changed))?;
+        if self.has_parted.get() && pages.end < self.mappable_bytes() {
+            self.lift(&(pages.end..(pages.end + PARTED_AHEAD_BYTES).min(self.mappable_bytes())))?;
+        }
+        outcome
     }
 
     fn renew_views(self: &Rc<Self>, range: &Range<u64>, changed: Option<&RangeSet<u64>>) -> Result<()> {

@@ -1,13 +1,17 @@
 //! The pages of files that a space has used. They are in the figures that programs see, and decide no kill.
 //!
 //! The kernel hears of each first store. Only the host knows of loads, and it maps the pages around one by what its own cache holds.
-//! So those count only where the host may show, which is when computing is charged.
+//! So it is asked only when computing is charged. With free computing, the first load from each block of data is [trapped](super::absent).
 
 use super::{
     AddressSpace, Precision, Region,
-    census::{BLOCK_BYTES, parts_to_list},
+    census::{BLOCK_BYTES, common, parts_to_list},
 };
-use crate::vfs::{self, Storage};
+use crate::{
+    prelude::*,
+    vfs::{self, Storage},
+};
+use core::ops::Range;
 use lockstep_platform::{
     layout::GUEST_END,
     pages::{self, State},
@@ -15,6 +19,9 @@ use lockstep_platform::{
 
 /// A process that maps less, as a shell does, is not made to ask the sandbox for its page map just for this.
 const LEAST_ASKED_FOR_BYTES: usize = 4 << 20;
+
+/// A smaller mapping is not worth the faults.
+const LEAST_TRAPPED_BYTES: usize = 4 << 20;
 
 /// A shorter list is quickly made anew, and the lag of the host's count would be much of it.
 const LEAST_KEPT_BYTES: usize = 32 << 20;
@@ -45,7 +52,7 @@ impl HostCounts {
     }
 }
 
-pub(super) fn loads_count() -> bool {
+pub(super) fn host_tells_of_loads() -> bool {
     Precision::of_shown_figures() != Precision::Exact
 }
 
@@ -55,16 +62,39 @@ impl Region {
         self.file.as_ref().map(storage) == Some(Storage::Memory)
     }
 
+    pub(super) fn are_loads_trapped(&self) -> bool {
+        self.bytes() >= LEAST_TRAPPED_BYTES && self.extent().is_some() && self.file.is_some() && !host_tells_of_loads()
+    }
+
     /// The most that loads from it can add to its space's figures.
     pub(super) fn loadable_bytes(&self) -> usize {
-        if self.extent().is_some() && loads_count() { self.backed().len() } else { 0 }
+        if self.extent().is_some() && host_tells_of_loads() { self.backed().len() } else { 0 }
     }
 }
 
 impl AddressSpace {
+    pub(super) fn note_loads(&self, part: &Region) {
+        if !host_tells_of_loads() && part.extent().is_some() && !part.backed().is_empty() {
+            self.census.of_files.borrow_mut().extend(self.absent.borrow().gaps(&part.backed()));
+        }
+    }
+
+    /// What it has used of files in a range, less the pages that it has since made its own.
+    pub(super) fn uncopied_bytes_in(&self, range: &Range<usize>) -> usize {
+        let mut bytes = self.census.file_bytes_in(range);
+        if !host_tells_of_loads() {
+            let used = Vec::from_iter(self.census.of_files.borrow().overlapping(range).map(|run| common(run, range)));
+            for run in used.iter().filter(|run| self.census.has_opened(run)) {
+                self.private_bytes(Precision::Exact);
+                bytes -= self.census.named_in(run).iter().map(|(copies, _)| copies.len()).sum::<usize>();
+            }
+        }
+        bytes
+    }
+
     /// Learns of the loads so far. The host forgets them at a fork of the member, and when a range is mapped anew.
     pub(super) fn list_loads(&self, precision: Precision) {
-        if !loads_count() {
+        if !host_tells_of_loads() {
             return;
         }
         let listed_bytes = || self.census.file_bytes_in(&(0..GUEST_END));
@@ -104,10 +134,9 @@ impl AddressSpace {
     /// What it has used of files on a disk, and of shared memory and files in memory. This leaves no trace.
     pub fn backed_bytes(&self) -> [u64; 2] {
         let all = self.used_shared_bytes();
-        let on_disk = self.regions.borrow().sum(|it| match self.census.file_bytes_in(&(it.start..it.end)) {
-            bytes @ 1.. if !it.is_of_memory_file() => bytes,
-            _ => 0,
-        }) as u64;
+        let on_disk =
+            self.regions_where(|it| self.census.file_bytes_in(&(it.start..it.end)) > 0 && !it.is_of_memory_file());
+        let on_disk = on_disk.iter().map(|it| self.uncopied_bytes_in(&(it.start..it.end)) as u64).sum();
         [on_disk, all - on_disk]
     }
 }

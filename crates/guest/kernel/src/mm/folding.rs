@@ -191,7 +191,9 @@ impl AddressSpace {
         for part in wholes.flat_map(runs_in) {
             self.note_changes(1);
             let unfolded = match &part.backing {
-                Backing::File(extent) if part.borrows => view::present_around_copies(self, extent, &part, None),
+                Backing::File(extent) if part.borrows => {
+                    view::present_around_copies(self, extent, &part, None).map(drop)
+                }
                 _ => self.map_on_host(&part),
             };
             unfolded.expect("what was mapped can be mapped again");

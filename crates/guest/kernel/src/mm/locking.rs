@@ -79,7 +79,9 @@ fn mlock2(thread: &Thread, address: usize, len: usize, flags: u32) -> Result<()>
 
 /// Brings a region's pages in, so that they are resident and count as the process's memory.
 pub(super) fn populate(region: &Region) -> Result<()> {
-    AddressSpace::current().fetch(&(region.start..region.end)).or(Err(Errno::EFAULT))?;
+    let space = AddressSpace::current();
+    space.fetch(&(region.start..region.end)).or(Err(Errno::EFAULT))?;
+    space.within(&(region.start..region.end)).iter().for_each(|part| space.note_loads(part));
     (region.start..region.end).step_by(PAGE).map(Addr::new).try_for_each(|byte| {
         let value = byte.read()?;
         if region.is_writable() && !region.shared { byte.write(&value) } else { Ok(()) }

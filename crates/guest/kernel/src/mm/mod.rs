@@ -26,6 +26,7 @@ mod snapshot;
 mod space;
 mod stack;
 mod telltales;
+mod twins;
 mod view;
 mod window;
 mod wires;

@@ -142,6 +142,7 @@ pub(super) fn restore() {
     vfs::tree::find_files_again();
     telltales::forget_known();
     Space::forget_processes();
+    super::twins::end_keepers();
     steps.into_iter().try_for_each(take_step).expect("what was mapped can be mapped again");
     snapshot::finish_restoring();
     cgroup::forget_host_times();

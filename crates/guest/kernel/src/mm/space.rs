@@ -91,6 +91,8 @@ impl Mapping {
 /// Methods that change memory are for the running task's own space.
 pub struct AddressSpace {
     pub(super) host: Space,
+    /// It has the pages that are [copies in name only](super::twins).
+    pub(super) keeper: Cell<Option<Space>>,
     pub(super) regions: RefCell<Regions>,
     /// From the start of the `brk` heap to the current break.
     pub heap: RefCell<Range<usize>>,
@@ -182,12 +184,16 @@ impl AddressSpace {
                 false => child.discard(region),
             })?;
         }
+        for region in child.regions_where(|it| it.are_loads_trapped() && !it.borrows) {
+            child.visit(|| child.close_again(&region));
+        }
         child.peak.raise(child.census.listed_bytes() as u64);
         Ok(child)
     }
 
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
+        self.keeper.take();
         self.peak.reset();
         self.most_mapped_bytes.set(0);
         self.stub_rooms.take();
@@ -215,6 +221,7 @@ impl AddressSpace {
     ) -> Rc<Self> {
         let space = Rc::new(Self {
             host,
+            keeper: Cell::new(None),
             regions: RefCell::new(regions),
             heap: RefCell::new(heap),
             unused_stack: RefCell::default(),

@@ -165,25 +165,53 @@ pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>, changed: Option<
     if !extent.was_borrowed.get() {
         return Ok(());
     }
-    for_each_mapping(extent, &overlap(run, &(0..extent.mappable_bytes())), |space, region| {
+    let run = overlap(run, &(0..extent.mappable_bytes()));
+    let is_shared = |space: &AddressSpace, it: &Region| it.borrows && space.census.has_inherited(&(it.start..it.end));
+    let mut may_part = false;
+    for_each_mapping(extent, &run, |space, region| {
+        may_part |= room_for_cuts(space) < region.bytes() / PAGE && is_shared(space, &region);
+        Ok(())
+    })?;
+    if !may_part || changed.is_some_and(RangeSet::is_empty) {
+        return present_to_borrowers(extent, &run, changed).map(drop);
+    }
+    let mut relatives = spaces();
+    relatives.retain(|space| space.regions.borrow().of_extent(extent, &run).iter().any(|it| is_shared(space, it)));
+    super::twins::keeping_names(&relatives, || {
+        present_to_borrowers(extent, &run, changed).inspect(|&now| extent.has_parted.update(|before| before || now))
+    })
+}
+
+fn room_for_cuts(space: &AddressSpace) -> usize {
+    MOST_CUTS.saturating_sub(space.cuts.borrow().len()).min(space.changes_left() + KEPT_AT_ONCE_BYTES / PAGE / 2)
+}
+
+/// Says whether that parted any shared page.
+fn present_to_borrowers(extent: &Rc<Extent>, run: &Range<u64>, changed: Option<&RangeSet<u64>>) -> Result<bool> {
+    let mut has_parted = false;
+    for_each_mapping(extent, run, |space, region| {
         let starts = (region.start..region.end).step_by(KEPT_AT_ONCE_BYTES);
         let mut pieces = starts.map(|start| region.clipped(&(start..start + KEPT_AT_ONCE_BYTES)));
         let present = |piece: Region| {
             space.make_room_on_host();
             // What is folded is presented when it is next used.
             let unfolded: Vec<_> = space.folded_views.borrow().gaps(&(piece.start..piece.end)).collect();
-            unfolded.iter().try_for_each(|run| present_around_copies(space, extent, &piece.clipped(run), changed))
+            unfolded.iter().try_for_each(|run| {
+                present_around_copies(space, extent, &piece.clipped(run), changed).map(|parted| has_parted |= parted)
+            })
         };
         if follows(&region) { Ok(()) } else { space.visit(|| pieces.try_for_each(present)) }
-    })
+    })?;
+    Ok(has_parted)
 }
 
+/// Says whether it parted any shared page.
 pub(super) fn present_around_copies(
     space: &AddressSpace,
     extent: &Rc<Extent>,
     region: &Region,
     changed: Option<&RangeSet<u64>>,
-) -> Result<()> {
+) -> Result<bool> {
     space.unguard(&(region.start..region.end));
     let own = space.own_pages(region.start..region.end)?;
     let runs: RangeSet<_> = own.iter().map(|&(page, _)| page..page + PAGE).collect();
@@ -195,11 +223,10 @@ pub(super) fn present_around_copies(
     if !keeps_view {
         space.note_unfolded(&(region.start..region.end));
     }
-    let room =
-        MOST_CUTS.saturating_sub(space.cuts.borrow().len()).min(space.changes_left() + KEPT_AT_ONCE_BYTES / PAGE / 2);
+    let has_room = gaps.len() <= room_for_cuts(space);
     if keeps_view {
         extent.note_old_view(&region.offsets());
-    } else if is_shared && gaps.len() <= room {
+    } else if is_shared && has_room {
         space.cuts.borrow_mut().extend(gaps.iter().cloned());
         space.note_changes(gaps.len());
         gaps.iter().try_for_each(|gap| present_with(extent, &region.clipped(gap), PROT_READ | PROT_WRITE))?;
@@ -208,7 +235,7 @@ pub(super) fn present_around_copies(
         present_with(extent, region, PROT_READ | PROT_WRITE)?;
         copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
     }
-    space.protect_as_mapped(&region.backed(), region.protection)
+    space.protect_as_mapped(&region.backed(), region.protection).map(|()| is_shared && !keeps_view && !has_room)
 }
 
 /// Call it before a process forks, once its pages are listed. A view of the top layer needs no other when its file changes, and is cheap to give while no

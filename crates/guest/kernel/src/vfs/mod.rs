@@ -32,7 +32,10 @@ mod walk;
 
 pub use access::Credentials;
 pub use anchor::{Anchor, Running, descriptor_closed, is_mounted_with, location_of, path_of};
-pub use calls::contents::{admit_stores, cached_around, fetch_mapped, punch_mapped, read_mapped_ahead, sync_mapped};
+pub use calls::contents::{
+    admit_stores, allows_stores_after_all, cached_around, evict_mapped, fetch_mapped, punch_mapped, read_mapped_ahead,
+    sync_mapped,
+};
 pub use capabilities::FileCapabilities;
 pub use context::Context;
 pub use dentry::Dentry;

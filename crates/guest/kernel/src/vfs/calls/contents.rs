@@ -151,6 +151,17 @@ pub fn read_mapped_ahead(open: &Rc<OpenFile>, pages: &Range<u64>) {
     with_cached(open, |file| file.read_ahead(pages));
 }
 
+pub fn evict_mapped(open: &Rc<OpenFile>, pages: &Range<u64>) -> Result<()> {
+    let inode = location_of(open).as_last_seen().inode().clone();
+    inode.regular().map_or(Ok(()), |file| file.evict(&inode, &crate::mm::overlap(pages, &WHOLE_FILE)))
+}
+
+/// Asks whether a read-only mapping of a file on a shared volume may become writable.
+pub fn allows_stores_after_all(open: &Rc<OpenFile>) -> bool {
+    let is_shared = location_of(open).as_last_seen().inode().volume.is_shared();
+    is_shared && open.is_writable() && open.file.backing(true).is_ok()
+}
+
 /// Makes a hole for `MADV_REMOVE`.
 pub fn punch_mapped(open: &Rc<OpenFile>, range: Range<u64>) -> Result<()> {
     let inode = inode_of(open)?;

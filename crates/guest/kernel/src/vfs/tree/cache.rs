@@ -34,20 +34,26 @@ pub(super) struct Cache {
     uncached: RefCell<RangeSet<u64>>,
     /// How many power losses and drops of the whole cache it has heard of.
     emptyings: Cell<u32>,
+    has_changed: Cell<bool>,
 }
 
 impl Cache {
     /// A power loss leaves all pages uncached, which each file finds out when it is next used.
-    /// What comes from the base counts as cached, or every start of a program would wait.
+    /// What comes from the base counts as cached until it is changed, or every start of a program would wait.
     fn uncached(&self, extent: &Extent) -> RefMut<'_, RangeSet<u64>> {
         let mut uncached = self.uncached.borrow_mut();
-        if self.emptyings.replace(emptyings()) != emptyings() && !extent.is_from_base() {
+        if self.emptyings.replace(emptyings()) != emptyings() && (self.has_changed.get() || !extent.is_from_base()) {
             *uncached = extent.data_in(&durability::WHOLE_FILE).into_iter().collect();
         }
         uncached
     }
 
     /// Called before a range is written, or made a hole.
+    pub fn note_change(&self, extent: &Extent, range: &Range<u64>) {
+        self.fill(extent, range);
+        self.has_changed.set(true);
+    }
+
     pub fn fill(&self, extent: &Extent, range: &Range<u64>) {
         let mut uncached = self.uncached(extent);
         if !uncached.is_empty() && !range.is_empty() {

@@ -147,7 +147,7 @@ impl Regular {
         if !durability::prepare(inode) {
             return write();
         }
-        self.cache.fill(&self.extent, &piece);
+        self.cache.note_change(&self.extent, &piece);
         self.track(inode, |changes| {
             changes.note_write(&self.extent, &piece)?;
             let written = write()?;
@@ -166,7 +166,7 @@ impl Regular {
         let pages = if is_reserved { wanted } else { page..page + PAGE as u64 };
         self.reserve(&pages)?;
         if durability::prepare(inode) {
-            self.cache.fill(&self.extent, &pages);
+            self.cache.note_change(&self.extent, &pages);
             self.track(inode, |changes| changes.note_write(&self.extent, &pages))?;
         }
         self.extent.open(pages.clone())?;
@@ -223,7 +223,7 @@ impl Regular {
         }
         self.keep_deadline(inode);
         flushes::finish_for(inode);
-        self.cache.fill(&self.extent, &cut);
+        self.cache.note_change(&self.extent, &cut);
         let cut_bytes = || self.extent.data_in(&cut).iter().map(|data| data.end - data.start).sum::<u64>();
         let can_undo = cut.is_empty() || cut_bytes() <= durability::budget_bytes();
         let undo = self.track(inode, |changes| {

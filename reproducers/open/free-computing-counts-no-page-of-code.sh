@@ -1,6 +1,6 @@
 #!/bin/bash
-# Known issue: With free computing, pages that a process has only read from a mapped file, its own code among them, are in none of its figures of memory, so it can pass a budget that it fails on Linux.
-# Expects: a process that has read 64 MiB through a mapping has a peak of at least that, as on Linux. CONTROL=1 stores to those pages.
+# Known issue: With free computing, the pages of a process's code and of its program's constants are in none of its figures of memory, so it can pass a budget that it fails on Linux.
+# Expects: a process that has run through 64 MiB of code has a peak of at least that, as on Linux. CONTROL=1 reads them as data.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; rm -rf "$work"' EXIT
@@ -12,11 +12,11 @@ cat > a.c <<'END'
 #include <sys/resource.h>
 #include <unistd.h>
 int main(void) {
-    static char page[4096] = {1};
+    static char page[4096] = {0xc3};
     int file = open("data", O_RDWR | O_CREAT, 0600);
     for (int nth = 0; nth < 16384; nth++) write(file, page, sizeof page);
-    volatile char *data = mmap(0, 64 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-    for (int at = 0; at < 64 << 20; at += 4096) CONTROL ? data[at] = 2 : data[at];
+    volatile char *data = mmap(0, 64 << 20, PROT_READ | (CONTROL ? 0 : PROT_EXEC), MAP_PRIVATE, file, 0);
+    for (int at = 0; at < 64 << 20; at += 4096) CONTROL ? data[at] : ((char (*)(void))(data + at))();
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
     printf("%ld\n", usage.ru_maxrss);
