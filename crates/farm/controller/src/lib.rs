@@ -9,6 +9,7 @@ mod budget;
 mod credentials;
 mod election;
 mod farm;
+mod hooks;
 mod http;
 mod identity;
 #[cfg(test)]

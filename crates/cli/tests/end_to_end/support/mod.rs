@@ -8,11 +8,13 @@ pub mod programs;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::{
+    cell::Cell,
     fs,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
+use tempfile::NamedTempFile;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_lockstep");
 /// The flags that spread a cluster over a temporary farm.
@@ -46,13 +48,19 @@ pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
 /// A temporary folder in which commands run.
 pub struct Scratch {
     folder: tempfile::TempDir,
+    /// Gives episodes that name no seed the same ones in each run of the test.
+    seeds: NamedTempFile,
     /// The variables that point commands at a farm.
     env: Vec<(String, String)>,
 }
 
 impl Default for Scratch {
     fn default() -> Self {
-        Self { folder: tempfile::Builder::new().prefix("lockstep-test-").tempdir().unwrap(), env: Vec::new() }
+        thread_local!(static MADE: Cell<u32> = const { Cell::new(0) });
+        let (seeds, seed) = (NamedTempFile::with_prefix("lockstep-seeds-").unwrap(), std::env::var("TEST_SEED"));
+        let (test, nth) = (std::thread::current(), MADE.replace(MADE.get() + 1));
+        fs::write(&seeds, format!("{} {} {nth}\n", seed.unwrap_or_default(), test.name().unwrap_or_default())).unwrap();
+        Self { folder: tempfile::Builder::new().prefix("lockstep-test-").tempdir().unwrap(), seeds, env: Vec::new() }
     }
 }
 
@@ -92,6 +100,7 @@ impl Scratch {
         let mut command = Command::new(BINARY);
         command.args(args).current_dir(self.folder.path()).stdin(Stdio::null());
         command.env("XDG_CACHE_HOME", self.path(".cache")).env("XDG_STATE_HOME", self.path(".state"));
+        command.env("LOCKSTEP_SEEDS", self.seeds.path());
         let now_ns = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
         command.env("LOCKSTEP_NEW_FARM", &lockstep_episode::units::format_date(now_ns)[..10]);
         command.env_remove("LOCKSTEP_SERVER").env_remove("LOCKSTEP_TOKEN").envs(self.env.iter().cloned());

@@ -119,7 +119,8 @@ impl<'a> Steering<'a> {
         self.leader.check_episodes(std::slice::from_mut(&mut episode)).await?;
         let mut prefix = until_ns.filter(|_| !fresh).and_then(|until_ns| prefix_until(&episode, until_ns));
         prefix.iter_mut().flat_map(|it| &mut it.points).for_each(|point| team.claim(&mut point.key));
-        episode.settle(derive_seed(rand::random(), "start"), crate::farm::date().as_nanos() as u64);
+        let seed = crate::hooks::seed(derive_seed(rand::random(), "start"));
+        episode.settle(seed, crate::farm::date().as_nanos() as u64);
         let origin = Origin::Caller { episode: self.leader.objects().put_value(&episode).await?, team };
         let (episode, mut unfit) = (Arc::new(episode), Vec::new());
         let place = |unfit: &[String]| self.place(&episode, &origin, &owner, unfit, will_claim);

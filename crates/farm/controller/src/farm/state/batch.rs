@@ -176,7 +176,8 @@ impl Batch {
     }
 
     pub fn open(&mut self, id: &str, mut submission: Submission) -> &mut Queue {
-        let (seed, date_ns) = (derive_seed(self.record.submitted_at_ns, id), self.record.submitted_at_ns);
+        let date_ns = self.record.submitted_at_ns;
+        let seed = crate::hooks::seed(derive_seed(date_ns, id));
         self.uploads = Some(uploads_of(&mut submission.episodes));
         if self.record.namesake_bits.is_none() {
             self.record.note(&submission);
