@@ -70,7 +70,8 @@ fn the_hosts_page_copies_after_a_fork_are_not_charged() {
     let (scratch, names) = (Scratch::new(), ["a", "b", "c", "d", "e"]);
     let branches: String = names.iter().map(|name| format!("[[branch]]\nname = '{name}'\n")).collect();
     let episode = format!("fork_at = '10s'\n{}{branches}", program_episode("1m", &["0"]));
-    scratch.compile("programs/after_fork.c", &[]).run(&episode, &[]).ok();
+    // A VM's first use of a page takes several times as long as a copy. In turn, each branch gets the last one's pages.
+    scratch.compile("programs/after_fork.c", &[]).run(&episode, &["--jobs", "1"]).ok();
     let figures = |name| -> Vec<u64> {
         scratch.stdout(&format!("episode.{name}"), "guest").split_whitespace().map(|ns| ns.parse().unwrap()).collect()
     };
