@@ -36,13 +36,22 @@ def until(test: Callable[[], Any], seconds: float, what: str | None = None) -> A
     return what and done(COULD_NOT_RUN, f"harness: timed out waiting for {what}")
 
 
+def reserve_address() -> str:
+    """Linux gives its port to nobody else while this process lives. A controller can still listen on it."""
+    held = socket.socket()
+    held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    held.bind(("127.0.0.1", 0))
+    port = held.getsockname()[1]
+    held.detach()
+    return f"127.0.0.1:{port}"
+
+
 class Farm:
     def __init__(self) -> None:
         self.folder = tempfile.mkdtemp()
         self.started: list[subprocess.Popen[bytes]] = []
         self.has_begun = False
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.address = f"127.0.0.1:{free.getsockname()[1]}"
+        self.address = reserve_address()
         self.env = {
             name: value
             for name, value in os.environ.items()

@@ -423,9 +423,7 @@ def test_a_controller_that_is_down_is_passed_over(lockstep_farm: Farm) -> None:
         assert {host.state for host in farm.hosts()} == {"up"}
 
 
-def test_off_loopback_only_the_farms_own_certificate_is_trusted(tmp_path: Path) -> None:
-    with socket.create_server(("", 0)) as probe:
-        port = probe.getsockname()[1]
+def test_off_loopback_only_the_farms_own_certificate_is_trusted(tmp_path: Path, port: int) -> None:
     server, token = f"https://127.0.0.1:{port}", os.urandom(16).hex()
     command = ["lockstep", "controller", "--listen", f"0.0.0.0:{port}", "--data", str(tmp_path), "--token", token]
     env = os.environ | {"XDG_STATE_HOME": str(tmp_path), "LOCKSTEP_NEW_FARM": time.strftime("%F")}

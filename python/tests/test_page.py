@@ -295,14 +295,12 @@ def test_a_new_farms_link_opens_once_and_its_page_follows_a_batch_and_an_outage(
 
 
 @pytest.mark.parametrize("by_proxy", [False, True], ids=["own certificate", "proxy"])
-def test_browsers_get_the_operators_certificate(by_proxy: bool, tmp_path: Path, page: Page) -> None:
+def test_browsers_get_the_operators_certificate(by_proxy: bool, tmp_path: Path, page: Page, port: int) -> None:
     make = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=farm"
     subprocess.run([*make.split(), "-addext", "subjectAltName=IP:127.0.0.1"], cwd=tmp_path, check=True)
     flags = ["--page-url=https://farm.example"] if by_proxy else ["--page-cert=cert.pem", "--page-key=key.pem"]
     with up(tmp_path, "--hosts=0", "--page-listen=127.0.0.1:0", *flags) as site:
         link = site.lockstep("run", "kv.toml", "--detach", "--batch", "b").stderr.split()[-1]
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
         front = f"OPENSSL-LISTEN:{port},bind=127.0.0.1,reuseaddr,fork,cert=cert.pem,key=key.pem,verify=0"
         with subprocess.Popen(["socat", front, site.ready["server"].replace("http://", "TCP:")], cwd=tmp_path) as proxy:
             try:

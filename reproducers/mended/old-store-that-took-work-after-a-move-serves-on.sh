@@ -11,8 +11,7 @@ def steps(farm):
         api.request("GET", "/readyz")
         return api.getresponse().read()
 
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        moved = f"127.0.0.1:{free.getsockname()[1]}"
+    moved = reserve_address()
     log, note = Path("agent.log"), Path("a/last-seen-farm.json")
     Path("e.toml").write_text('[[member]]\nname = "m"\ncommand = ["true"]\nverdict = true\n')
     left = farm.spawn("controller", "--listen", farm.address, "--data", "old")

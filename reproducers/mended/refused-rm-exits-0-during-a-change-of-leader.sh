@@ -2,13 +2,12 @@
 # Expects: an `rm` that the new leader refuses does not exit with 0, though it began during the takeover.
 # CONTROL=1 waits for the takeover before it runs the commands.
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$LOCKSTEP_TREE/reproducers" exec python3 - <<'PY'
-import json, os, signal, socket
-from nodes import CONTROL, done, run, until
+import json, os, signal
+from nodes import CONTROL, done, reserve_address, run, until
 
 def steps(farm):
     farm.env["LOCKSTEP_LOG"] = "error"
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        second = f"127.0.0.1:{free.getsockname()[1]}"
+    second = reserve_address()
     os.mkdir(objects := f"{farm.folder}/objects")
     farm.env["LOCKSTEP_SERVER"] += f",http://{second}"
     farm.start("--objects", objects)

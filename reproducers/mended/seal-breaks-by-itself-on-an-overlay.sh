@@ -2,11 +2,11 @@
 # Expects: a healthy cluster passes on an overlay whose folders get new inodes once Linux has dropped them from its cache.
 # CONTROL=1 drops nothing. A remount drops only this mount's unused inodes, as a shortage of memory would.
 export LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN")
-[ -n "$INSIDE" ] || { unshare -rm true || exit 2; INSIDE=1 exec unshare -rm "$0"; }
+[ -n "$INSIDE" ] || { unshare -rmn true || exit 2; INSIDE=1 exec unshare -rmn "$0"; }
 L=$(realpath "$LOCKSTEP_BIN") || exit 2
 T=$(mktemp -d); cd "$T" || exit 2
 trap 'exec 2>/dev/null; kill -9 $(jobs -p); wait; umount -l over lower; cd /; [ -n "$KEEP" ] && echo "$T" || rm -rf "$T"' EXIT
-PORT=$(python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])')
+ip link set lo up || exit 2; PORT=7480
 export LOCKSTEP_TOKEN=0123456789abcdef0123456789abcdef LOCKSTEP_SERVER=http://127.0.0.1:$PORT XDG_CACHE_HOME=$T/cache
 broken() { echo "harness: $*"; exit 2; }
 l() { timeout "${TO:-40}" "$L" "$@"; }

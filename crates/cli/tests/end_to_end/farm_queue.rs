@@ -226,8 +226,8 @@ fn metrics_count_warps_pauses_declines_and_skipped_time() {
 
 #[test]
 fn off_loopback_both_ends_prove_that_they_have_the_token() {
-    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
-    let (mut scratch, listen) = (Scratch::new(), format!("0.0.0.0:{port}"));
+    let (_reserved, address) = crate::support::nodes::reserve_port(std::net::Ipv4Addr::UNSPECIFIED);
+    let (mut scratch, listen, port) = (Scratch::new(), address.to_string(), address.port());
     scratch.set_env("LOCKSTEP_SERVER", &format!("https://127.0.0.1:{port}"));
     scratch.set_env("LOCKSTEP_TOKEN", TOKEN);
     let short = scratch.lockstep(&["controller", "--listen", &listen, "--data", "data", "--token", "short"]).exits(2);

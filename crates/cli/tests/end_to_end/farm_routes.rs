@@ -7,7 +7,6 @@ use crate::support::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{Client, ErrorKind, Object};
 use serde_json::Value;
-use std::net::TcpListener;
 
 const ON_S3: &[&str] = &["--data", "data", "--objects", "s3://farm/prefix"];
 const BYTES: usize = 6_000_000;
@@ -46,7 +45,7 @@ fn with_s3_the_leader_carries_only_for_those_that_cannot_reach_the_bucket() {
     assert!(carried(&nodes, 0) < BYTES / 100, "it carried {}", carried(&nodes, 0));
 
     // Only requests to the bucket go by a proxy.
-    let closed = format!("http://{}", TcpListener::bind((nodes.address, 0)).unwrap().local_addr().unwrap());
+    let closed = format!("http://{}", nodes.controller_address(1));
     let env = [("http_proxy", closed.as_str()), ("HTTP_PROXY", &closed), ("no_proxy", ""), ("NO_PROXY", "")];
     drop(agent);
     let mut agent = nodes.command(&["agent", "--name", "a", "--data", "a"]);

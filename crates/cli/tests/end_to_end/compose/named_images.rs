@@ -4,7 +4,7 @@ use super::service;
 use crate::support::{Running, Scratch, eventually};
 use serde_json::json;
 use std::{
-    net::{TcpListener, TcpStream},
+    net::{Ipv4Addr, TcpStream},
     process::Stdio,
 };
 
@@ -63,7 +63,7 @@ fn an_images_own_health_check_serves_unless_the_service_changes_it() {
 #[test]
 fn a_registry_gives_an_image_to_those_who_have_logged_in_and_the_results_pin_it() {
     let mut scratch = with_layout();
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let (_reserved, address) = crate::support::nodes::reserve_port(Ipv4Addr::LOCALHOST);
     let auth = json!({"htpasswd": {"realm": "test", "path": "users"}});
     let settings = json!({"version": 0.1, "storage": {"inmemory": {}}, "http": {"addr": address}, "auth": auth});
     scratch

@@ -5,10 +5,11 @@ use serde_json::Value;
 use std::{
     collections::BTreeSet,
     io::{BufRead, Read, Write},
-    net::{Ipv4Addr, TcpStream},
+    net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket},
     process::{Command, Stdio},
     time::Duration,
 };
+use tokio::net::TcpSocket;
 
 pub const TOKEN: &str = "a-token-that-is-long-enough-for-tls";
 const FIRST_CONTROLLER_PORT: usize = 7480;
@@ -33,8 +34,17 @@ pub fn leaver(name: &str, bytes: usize, code: i32) -> String {
 pub const SPREAD_TICKERS: &str = "spread = 2\nlimit = '3000d'\n[[member]]\nname = 'm'\ncount = 2\n\
                                   command = ['sh', '-c', 'while sleep 1; do :; done']\n";
 
+/// A port that Linux gives nobody else while the socket lives. A server can still listen on it, with `SO_REUSEADDR`.
+pub fn reserve_port(address: Ipv4Addr) -> (TcpSocket, SocketAddr) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).and_then(|()| socket.bind((address, 0).into())).unwrap();
+    let bound = socket.local_addr().unwrap();
+    (socket, bound)
+}
+
 pub struct Nodes {
     scratch: Scratch,
+    s3_claim: Option<UdpSocket>,
     /// A loopback address of this test's own, so that its ports are free and stay the same over restarts.
     pub address: Ipv4Addr,
 }
@@ -45,8 +55,8 @@ impl Nodes {
         let [_, a, b, c] = std::process::id().to_be_bytes();
         static TESTS: std::sync::atomic::AtomicU8 = std::sync::atomic::AtomicU8::new(1);
         let test = TESTS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        let mut nodes =
-            Self { scratch: Scratch::new(), address: Ipv4Addr::new(127, a.wrapping_add(test.wrapping_mul(7)), b, c) };
+        let address = Ipv4Addr::new(127, a.wrapping_add(test.wrapping_mul(7)), b, c);
+        let mut nodes = Self { scratch: Scratch::new(), s3_claim: None, address };
         let urls: Vec<_> =
             (0..controllers).map(|index| format!("http://{}", nodes.controller_address(index))).collect();
         nodes.scratch.set_env("LOCKSTEP_SERVER", &urls.join(","));
@@ -185,7 +195,10 @@ impl Nodes {
         let mut command = Command::new("weed");
         command.args(["mini", "-admin.ui=false", "-webdav=false", "-master.telemetry=false"]);
         command.args([format!("-ip={address}"), format!("-ip.bind={address}"), format!("-dir={}", folder.display())]);
-        let base = s3_port();
+        // The server names sockets in /tmp after its ports, so they must differ from those of a test that runs beside this one.
+        let claim = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        self.s3_claim = (10_000 + std::process::id() as u16 % 900 * 10..20_000).step_by(10).find_map(claim);
+        let base = self.s3_port();
         let services = ["s3.port", "filer.port", "master.port", "volume.port", "admin.port"];
         command
             .args(services.iter().zip(base..).map(|(service, port)| format!("-{service}={port}")))
@@ -209,13 +222,12 @@ impl Nodes {
     /// Deletes all under a prefix of that bucket.
     pub fn empty_s3(&self, prefix: &str) {
         let request = format!("DELETE /buckets/farm/{prefix}?recursive=true HTTP/1.0\r\n\r\n");
-        assert!(http(&format!("{}:{}", self.address, s3_port() + 1), &request, None).unwrap().contains("204"));
+        assert!(http(&format!("{}:{}", self.address, self.s3_port() + 1), &request, None).unwrap().contains("204"));
     }
-}
 
-/// The server names sockets in /tmp after its ports, so they must differ from those of a test that runs beside this one.
-fn s3_port() -> u32 {
-    10_000 + std::process::id() % 1000 * 10
+    fn s3_port(&self) -> u16 {
+        self.s3_claim.as_ref().unwrap().local_addr().unwrap().port()
+    }
 }
 
 impl std::ops::Deref for Nodes {
