@@ -198,7 +198,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Trying to break the changes for speed](breaking-the-speed-changes.md)
 - [Seals for generated code, and jumps for `rdtsc`](seals.md)
 - [What a short process costs](cost-of-a-process.md)
-- [The seeds of property tests](seeds-of-property-tests.md)
+- [The seeds of tests](seeds-of-tests.md)
 - [Second readings of changed tests](second-readings.md)
 - [How the outside check knows that a branch is untried](untried-in-the-check.md)
 - [Tests on a starved machine](tests-on-a-starved-machine.md)
