@@ -24,8 +24,13 @@ impl Portions {
 
     /// Takes some of `all` units, unless the team has its share.
     pub fn take(&'static self, team: &Team, units: u64, all: u64) -> Option<Portion> {
+        self.take_by(team, units, |held| all.saturating_sub(held))
+    }
+
+    /// The same, where `left` says what is left while all teams hold so much.
+    pub fn take_by(&'static self, team: &Team, units: u64, left: impl FnOnce(u64) -> u64) -> Option<Portion> {
         let mut held = self.held.lock();
-        let left = all.saturating_sub(held.values().sum());
+        let left = left(held.values().sum());
         let own = held.entry(team.clone()).or_default();
         (units == 0 || *own < left.saturating_mul(self.times_left)).then(|| {
             *own += units;

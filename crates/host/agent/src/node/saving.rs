@@ -1,10 +1,14 @@
 //! Saving a part for a caller, and making a prepared part from a snapshot.
 
 use super::{Node, stay::Stay, streams};
-use crate::{Command, Part, PartSpec, RestoreAs, room::sparing, snapshot::Snapshot};
+use crate::{
+    Command, Part, PartSpec, RestoreAs,
+    room::{lend, sparing},
+    snapshot::Snapshot,
+};
 use futures_util::{StreamExt, TryStreamExt};
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, Result,
+    ByteStream, ClusterId, ErrorKind, Result, Team,
     saved::{self, SNAPSHOTS_FOLDER},
     upload,
 };
@@ -25,7 +29,7 @@ impl Node {
     }
 
     /// A paused part's files and its snapshot, as two tar archives.
-    pub(super) async fn saved(&self, id: ClusterId, lease: u64, lease_ms: u64) -> Result<ByteStream> {
+    pub(super) async fn saved(&self, id: ClusterId, team: &Team, lease: u64, lease_ms: u64) -> Result<ByteStream> {
         let ((part, lineage), snapshot) = (self.part(id)?, tempfile::tempfile_in(&self.data.work)?);
         part.command(Command::SaveRecording).await?;
         // The save is refused if the lease has run out, so these are of the same moment.
@@ -34,8 +38,8 @@ impl Node {
         part.save(lease, lease_ms, snapshot.try_clone()?, None).await?.finish().await?;
         let (digest, snapshot) = tokio::task::spawn_blocking(|| (upload::digest_of(&snapshot), snapshot)).await?;
         let (name, bytes) = (format!("{SNAPSHOTS_FOLDER}/{}/{}", lineage.part, digest?), snapshot.metadata()?.len());
-        let snapshot = saved::archive(saved::entry(Path::new(&name), bytes, upload::body_of(snapshot)));
-        Ok(upload::body_of(output).chain(snapshot).boxed())
+        let [output, snapshot] = lend(team, [output, snapshot])?;
+        Ok(output.chain(saved::archive(saved::entry(Path::new(&name), bytes, snapshot))).boxed())
     }
 
     /// The part has no prefix, so what a caller sent never becomes a kept trunk.

@@ -81,7 +81,9 @@ impl Node {
         let awaited =
             self.state.lock().parts.get(&id).filter(|_| is_awaited).map(|held| held.streams.add()).unwrap_or_default();
         let cut = awaited.cut.clone();
-        cut.run_until_cancelled(self.open_as(awaited, admitted, id, stream, target)).await.ok_or_else(cut_by_move)?
+        cut.run_until_cancelled(self.open_as(awaited, admitted, id, stream, team, target))
+            .await
+            .ok_or_else(cut_by_move)?
     }
 
     async fn open_as(
@@ -90,6 +92,7 @@ impl Node {
         admitted: Portion,
         id: ClusterId,
         stream: u64,
+        team: &Team,
         target: Target,
     ) -> Result<()> {
         let (part, lineage) = self.part(id)?;
@@ -124,13 +127,13 @@ impl Node {
                         }
                     }
                     Target::Warps => in_turns(warps(&folder)),
-                    Target::Core { member, pid } => extract(&part, member, Extract::Core { pid }).await?,
-                    Target::Files { member, path } => extract(&part, member, Extract::Files { path }).await?,
+                    Target::Core { member, pid } => extract(&part, team, member, Extract::Core { pid }).await?,
+                    Target::Files { member, path } => extract(&part, team, member, Extract::Files { path }).await?,
                     Target::Recording => match part.command(Command::SaveRecording).await {
                         Ok(_) | Err(Error::Ended) => recording(folder),
                         Err(error) => return Err(error.into()),
                     },
-                    Target::Saved { lease, lease_ms } => self.saved(id, lease, lease_ms).await?,
+                    Target::Saved { lease, lease_ms } => self.saved(id, team, lease, lease_ms).await?,
                     Target::Departure => self.departure(id)?,
                     _ => in_turns(output(folder, KeepPasses::All)),
                 };
@@ -201,10 +204,10 @@ async fn carry(
 }
 
 /// The part may have warped on until it took the copy, and no warp may be seen before it is logged.
-async fn extract(part: &Part, member: u16, what: Extract) -> Result<ByteStream> {
-    let copy = part.extract(member, what).await?;
+async fn extract(part: &Part, team: &Team, member: u16, what: Extract) -> Result<ByteStream> {
+    let [copy] = crate::room::lend(team, [part.extract(member, what).await?])?;
     let _ = part.command(Command::Status).await;
-    Ok(upload::body_of(copy))
+    Ok(copy)
 }
 
 async fn is_running(part: &Part, member: u16) -> bool {
