@@ -14,6 +14,7 @@ use crate::{
 };
 use aim::Aim;
 pub(crate) use aim::Rules;
+use indexmap::IndexMap;
 use lockstep_api::ClusterId;
 use lockstep_episode::{Episode, Sweep, derive_seed, limits::BRANCHES_PER_TRUNK};
 use lockstep_record::Record;
@@ -242,9 +243,10 @@ impl Explorer {
         }
     }
 
-    /// For each state that has signs, the sum of their weights and the highest.
-    fn weights_of_states(&self) -> BTreeMap<ClusterId, (f64, f64)> {
-        let mut weights = BTreeMap::<_, (f64, f64)>::new();
+    /// For each state that has signs, the sum of their weights and the highest. They are in the order of their first signs,
+    /// since the seed does not give a cluster's id.
+    fn weights_of_states(&self) -> IndexMap<ClusterId, (f64, f64)> {
+        let mut weights = IndexMap::<_, (f64, f64)>::new();
         for (state, weight) in self.signs.values().filter_map(|sign| Some((sign.state?, sign.weight()))) {
             let (sum, most) = weights.entry(state).or_default();
             (*sum, *most) = (*sum + weight, most.max(weight));

@@ -355,3 +355,26 @@ fn a_finding_whose_results_are_lost_is_run_again_long_after_the_time_is_up() {
         assert_eq!(SearchStatus { seconds: before.seconds, ..after }, before);
     }
 }
+
+#[test]
+fn the_ids_of_its_clusters_do_not_steer_a_search() {
+    let faults = |id_of: fn(u64) -> u64| {
+        let (mut farm, mut faults) = (Farm::new(episode(SWEEP), Goal::All, 1, 1), Vec::new());
+        while faults.len() < 100 {
+            let (number, job) = farm.search.next(Duration::ZERO).unwrap();
+            farm.accept(number, Job { follow: None, ..job });
+            for (job, branch, episode) in farm.waiting.drain(..) {
+                farm.search.hear(
+                    Duration::ZERO,
+                    job,
+                    branch,
+                    ClusterId(id_of(faults.len() as u64)),
+                    &PLAIN.run(&episode),
+                );
+                faults.push(episode.faults);
+            }
+        }
+        faults
+    };
+    assert!(faults(|nth| nth) == faults(|nth| !nth));
+}
