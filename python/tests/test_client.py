@@ -353,6 +353,7 @@ def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm,
 def test_a_search_gives_its_findings_and_raises_if_it_could_not_look(lockstep_farm: Farm, tmp_path: Path) -> None:
     episode = tmp_path / "episode.toml"
     episode.write_text(
+        "seed = 1\ncomputing = 'free'\n"
         "member = [{ name = 'once', command = ['sh', '-c', 'mkdir /booted && sync && sleep 1h'] },"
         "{ name = 'judge', verdict = true, command = ['sleep', '60'] }]"
     )

@@ -55,9 +55,11 @@ def test_the_plain_python_example() -> None:
 
 def test_the_tutorial(tmp_path: Path) -> None:
     (episode,), (client,) = blocks("docs/tutorial.md", "toml", "sweep"), blocks("docs/tutorial.md", "sh", "redis-cli")
-    (tmp_path / "episode.toml").write_text(episode)
+    (tmp_path / "episode.toml").write_text("seed = 1\ndate = '2030-01-01T00:00:00Z'\ncomputing = 'free'\n" + episode)
     (tmp_path / "client.sh").write_text(client)
-    commands = "".join(blocks("docs/tutorial.md", "sh", "lockstep ")).splitlines()
+    commands = (
+        "".join(blocks("docs/tutorial.md", "sh", "lockstep ")).replace("--first", "--first --jobs 1").splitlines()
+    )
     assert [subprocess.call(["sh", "-c", command], cwd=tmp_path) for command in commands] == [1, 1, 0, 1, 0]
     assert "fdatasync" in (tmp_path / "replays/episode.failure-1/server.strace").read_text()
 

@@ -13,7 +13,7 @@ fn search_gates(flags: &str) -> (Value, String) {
     scratch.write("symbols", "# language = Go\nfile\taddress\nfirst.go\t1\nlast.go\t12\nlast.go\t13\n");
     let episode = program_episode("1h", &[]).replace("files = {", "files = { '/symbols/gates.tsv' = 'symbols',");
     scratch.write("e.toml", format!("{episode}[[sweep]]\nactions = []"));
-    let said = scratch.lockstep(&["search", "e.toml", "--first", "--for", "1h", "--batch", "b"]).exits(1).stdout;
+    let said = scratch.find_failure("e.toml", &["--batch", "b"]).stdout;
     assert!(said.contains("REACHED  EDGES  FILE"), "{said}");
     let status = scratch.lockstep(&["collect", "b", "--out", "later", "--json"]).exits(1).stdout;
     let mut status: Value = status.parse().unwrap();

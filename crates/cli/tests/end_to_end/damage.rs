@@ -167,7 +167,7 @@ fn a_search_shrinks_to_the_damage_and_the_boot_that_shows_it() {
     let sweep = "[[sweep]]\nfaults = 5\ngap = ['1s', '10s']\nlasting = ['1s', '2s']\npaths = ['/log']\nactions = ['corrupt', 'reboot', 'wipe', 'drift']";
     let scratch = Scratch::new();
     scratch.write("episode.toml", format!("{FREE}fork_at = '1s'\n{db}{}{sweep}", judge(70)));
-    scratch.lockstep(&["search", "episode.toml", "--first"]).exits(1);
+    scratch.find_failure("episode.toml", &[]);
     let report = scratch.report("episode.failure-1");
     let actions =
         report["faults"].as_array().unwrap().iter().map(|it| it["action"].as_str().unwrap().split(' ').next());

@@ -45,8 +45,7 @@ fn a_sweep_finds_the_missing_fence() {
 fn a_hunt_finds_the_writes_that_sentinel_loses_and_a_replay_agrees() {
     let scratch = Scratch::new();
     let hunt = repository("examples/hunts/redis.toml");
-    let flags = ["--first", "--seed", "1", "--computing", "free", "--jobs", "4"];
-    scratch.lockstep(&[&["search", hunt.to_str().unwrap()], &flags[..]].concat()).exits(1);
+    scratch.find_failure(hunt.to_str().unwrap(), &[]);
     let replay = scratch.lockstep(&["replay", "out/redis.failure-1"]).exits(1);
     assert!(replay.stdout.contains("acknowledged writes, such as"), "{}", replay.stdout);
 }

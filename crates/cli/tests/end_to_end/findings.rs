@@ -174,7 +174,7 @@ fn a_steered_failure_comes_back_however_long_its_program_takes_to_draw() {
     );
     let episode = "computing = 'free'\nseed = 1\nsweep = [{ actions = [] }]
         member = [{ name = 'm', verdict = true, command = ['/gates', '1 second'], files = { '/gates' = 'gates' } }]";
-    farm.write("e.toml", episode).lockstep(&["search", "e.toml", "--first", "--for", "1h"]).exits(1);
+    farm.write("e.toml", episode).find_failure("e.toml", &[]);
     let (file, found) = ("out/e.failure-1/branch.toml", farm.read("out/e.failure-1/branch.toml"));
     for delay in ["0", "5"] {
         let ran = farm.write(file, found.replace("1 second", delay)).lockstep(&["run", file, "--out", "again"]);

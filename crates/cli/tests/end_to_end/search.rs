@@ -31,8 +31,7 @@ fn actions(report: &Value) -> Vec<&str> {
 fn a_search_hands_over_a_shrunk_failure_that_replays() {
     let scratch = Scratch::new();
     scratch.write("episode.toml", TWO_STEPS).write("out/episode.failure-2/record.json", "of an earlier search");
-    let search =
-        scratch.lockstep(&["search", "episode.toml", "--first", "--jobs", "4", "--junit", "junit.xml"]).exits(1);
+    let search = scratch.find_failure("episode.toml", &["--junit", "junit.xml"]);
     assert!(search.stdout.contains("lost block") && search.stdout.contains("1 distinct failure"), "{}", search.stdout);
     let report = scratch.report("episode.failure-1");
     assert_eq!(actions(&report), ["kill", "restart", "kill", "restart"]);
@@ -337,7 +336,7 @@ fn a_search_draws_signals_and_ports_and_shrinks_to_the_two_that_matter() {
         name = "judge"
         command = ["sleep", "30"]
         verdict = true"#;
-    scratch.write("e.toml", episode).lockstep(&["search", "e.toml", "--first", "--jobs", "2"]).exits(1);
+    scratch.write("e.toml", episode).find_failure("e.toml", &[]);
     let report = scratch.report("e.failure-1");
     let faults = report["faults"].to_string();
     assert!(faults.matches("signal = {").count() == 1 && faults.matches("port = ").count() == 1, "{faults}");

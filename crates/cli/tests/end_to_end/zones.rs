@@ -48,7 +48,7 @@ for _ in range(200):
     let sweep = "[[sweep]]\ncount = 9\nfaults = 3\nlasting = ['2s', '5s']\nactions = ['kill', 'partition']\n";
     let (scratch, episode) = (Scratch::new(), format!("seed = 1\nfork_at = '1s'\n{ZONES}{members}{sweep}"));
     scratch.run(&episode, TWO_HOSTS).exits(0);
-    scratch.write("episode.toml", episode + "by_zone = true").lockstep(&["search", "episode.toml", "--first"]).exits(1);
+    scratch.write("episode.toml", episode + "by_zone = true").find_failure("episode.toml", &[]);
     let report = scratch.report("episode.failure-1");
     let actions = report["faults"].as_array().unwrap().iter().map(|it| it["action"].as_str().unwrap());
     assert!(actions.take(2).eq([r#"kill = "db0""#, r#"kill = "db3""#]), "{report:#}");

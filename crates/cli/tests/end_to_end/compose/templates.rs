@@ -1,7 +1,7 @@
 //! Test templates and quiet spells.
 
 use super::{SETUP, service};
-use crate::support::{Scratch, repository};
+use crate::support::{REPEATABLE, Scratch, repository};
 use serde_json::json;
 use std::collections::BTreeSet;
 
@@ -92,20 +92,8 @@ fn the_example_passes_and_a_search_finds_what_it_loses_without_flushes() {
     let table = scratch.with_images(&["run", file, "--duration", "3s", "--repeat", "2"]).ok();
     let table = Vec::from_iter(table.split_whitespace()).join(" ");
     assert!(table.contains("0 0 2 0 sometimes an increment goes unanswered 2 0 0 0 always"), "{table}");
-    let flags = [
-        "--set",
-        "FSYNC=everysec",
-        "--duration",
-        "12s",
-        "--first",
-        "--seed",
-        "1",
-        "--computing",
-        "free",
-        "--jobs",
-        "4",
-    ];
-    let said = scratch.with_images(&[&["search", file], &flags[..]].concat()).exits(1).stdout;
+    let flags = ["--set", "FSYNC=everysec", "--duration", "12s", "--first"];
+    let said = scratch.with_images(&[&["search", file], &flags[..], REPEATABLE].concat()).exits(1).stdout;
     assert!(said.contains("every acknowledged increment is counted"), "{said}");
     scratch.lockstep(&["replay", "out/docker-compose.failure-1"]).exits(1);
     scratch.lockstep(&["run", "out/docker-compose.failure-1/branch.toml", "--out", "again"]).exits(1);

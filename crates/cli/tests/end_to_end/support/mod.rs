@@ -20,6 +20,8 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_lockstep");
 /// The flags that spread a cluster over a temporary farm.
 pub const TWO_HOSTS: &[&str] = &["--hosts", "2", "--spread", "2"];
 pub const FOUR_HOSTS: &[&str] = &["--hosts", "4", "--spread", "4"];
+/// The flags that make a search take the same steps every time. Side by side, its runs would end in any order.
+pub const REPEATABLE: &[&str] = &["--seed=1", "--date=2030-01-01T00:00:00Z", "--computing=free", "--jobs=1"];
 
 /// A path in the repository.
 pub fn repository(path: &str) -> PathBuf {
@@ -120,6 +122,12 @@ impl Scratch {
     /// Runs `lockstep ARGS` to its end.
     pub fn lockstep(&self, args: &[&str]) -> Finished {
         Finished::of(self.command(args))
+    }
+
+    /// Searches up to the first failure, which is the same one every time.
+    #[track_caller]
+    pub fn find_failure(&self, file: &str, flags: &[&str]) -> Finished {
+        self.lockstep(&[&["search", file, "--first", "--for=1h"], REPEATABLE, flags].concat()).exits(1)
     }
 
     /// Runs a shell script in the folder, and gives what it printed.
