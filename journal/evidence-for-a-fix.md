@@ -52,6 +52,18 @@ at an unfair time, and only now and then, can get `still_fails`. Its folder then
 
 The leases' true fix still gives `fixed`, with 26 to 0. It took 168 s on three crowded cores in a debug build, against the 50 s above, which was not measured again.
 
+## Margins
+
+A driver may count on quiet during its set-up and its last check, and few files say so. Leaving those times out gave `fixed` for a bug that had moved there.
+
+| option | outcome |
+|---|---|
+| Count a failure there if the old programs pass | [Failed a true fix that takes longer](bugs/retry-fails-a-true-fix-that-takes-longer.md) |
+| Give `no_verdict` for any such failure | Rejected on paper. No driver whose last check fails in the bug's words could get `fixed` |
+| Excuse it only if no fault nearer to that end is survived | Chosen. A check reaches to the run's end, and a bug's time closes again |
+
+A driver that idles after such a check gets `no_verdict`, until its sweep says when faults may come.
+
 ## Edits
 
 The old rule kept a shared `heal` only for timeouts. Pairing each fault with one undoing cannot say that one `heal` ends two, so `edits.rs` asks what ends each fault, and gives one that stays its own undoing at that time.

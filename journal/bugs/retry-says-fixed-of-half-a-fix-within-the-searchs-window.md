@@ -10,4 +10,4 @@
 
 **Test.** `findings::a_retry_counts_from_each_runs_own_setup_and_uses_all_of_a_searchs_time`, and `evidence::half_a_fix_is_none`.
 
-**What is left.** With written faults and no `fork_at`, an earlier time at which both programs fail still gives `fixed`. A restart before the first write fails many a correct program.
+**What is left.** With written faults and no `fork_at`, an earlier time at which both programs fail still gives `fixed`, if no time before it is survived. A restart before the first write fails many a correct program.

@@ -36,9 +36,13 @@ impl Rules {
         Self { sweep, fork_at_ns: episode.fork_at_ns, until_ns }
     }
 
+    pub fn says_when(sweep: &Sweep) -> bool {
+        sweep.faults.is_some() || sweep.gap_ns.is_some()
+    }
+
     /// A sweep that says nothing of when leaves all of the run to a search, but for a last quarter to recover in.
     pub fn hear_of_calm_run(&mut self, end_ns: u64) {
-        if self.sweep.faults.is_none() && self.sweep.gap_ns.is_none() {
+        if !Self::says_when(&self.sweep) {
             self.until_ns = self.until_ns.max(end_ns - end_ns.saturating_sub(self.start_ns()) / 4);
         }
     }

@@ -7,6 +7,7 @@
 //! goes on with every other plan that the faults could have, and passes only if all of them do.
 
 mod cues;
+mod margins;
 mod shifts;
 mod side;
 mod target;
@@ -18,6 +19,7 @@ use crate::{
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
 use lockstep_episode::{Episode, derive_seed, units::format_duration};
 use lockstep_record::{Cause, Outcome, Record};
+use margins::{Margin, Margins};
 use serde::{Deserialize, Serialize};
 use shifts::{Shift, Times};
 use side::Side;
@@ -51,6 +53,8 @@ pub struct Retry {
     diverted: [Vec<(BTreeSet<Fingerprint>, bool)>; 2],
     #[serde(default)]
     times: Times,
+    #[serde(default)]
+    margins: Margins,
     /// With the old programs, and with the new.
     sides: [Side; 2],
     /// The least and most that each gets.
@@ -141,7 +145,8 @@ impl Retry {
             companions: in_any_build(old, &failure::all(&settings.record)).collect(),
             otherwise: Vec::new(),
             diverted: Default::default(),
-            times: Times::of(new),
+            times: Times::of(new, old),
+            margins: Margins::default(),
             sides,
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
             trials_begun: 0,
@@ -264,22 +269,28 @@ impl Retry {
             wanted().any(|it| failure::alike_in_any_build(&new.episode, own, it))
                 && !(has_subtest(own, &all) && has_subtest(own, wanted()))
         };
-        let found = match (shift.failed.take(), all.iter().find(is_it).cloned()) {
-            (failed @ Some(_), None) if shift.plan.spans.iter().map(|it| &it.start).all(met(&new.episode, record)) => {
-                failed
+        let is_beside = !all.is_empty() && in_any_build(&new.episode, &all).all(|it| self.companions.contains(&it));
+        let has_met = shift.plan.spans.iter().map(|it| &it.start).all(met(&new.episode, record));
+        let times = Vec::from_iter(shift.plan.spans.iter().map(|span| format_duration(span.start.at_ns))).join(", ");
+        let found = match (shift.failed.take(), all.iter().find(is_it).cloned(), shift.margin) {
+            (failed @ Some(_), None, _) if has_met => failed,
+            (None, Some(own), _) if shift.is_allowed => Some((run, own)),
+            (Some(_), Some(_), Some(margin)) | (None, Some(_), Some(margin @ Margin::Last { .. })) => {
+                self.margins.note_failure(margin, times);
+                None
             }
-            (Some(_), Some(_)) if shift.may_hit_setup => None,
-            (Some(_), _) => {
-                let times =
-                    Vec::from_iter(shift.plan.spans.iter().map(|span| format_duration(span.start.at_ns))).join(", ");
+            (None, None, Some(margin)) if has_met && (record.outcome == Some(Outcome::Pass) || is_beside) => {
+                self.margins.note_survival(margin);
+                None
+            }
+            (Some(_), ..) => {
                 let advice = "if no fault may come then, raise `fork_at`, or give the checks the run's last quarter";
                 new.rate.no_verdict_reason = Some(format!(
                     "they fail that way with the faults at {times}, which the old ones do not pass either; {advice}"
                 ));
                 return new.rate.no_verdict += 1;
             }
-            (None, Some(own)) if shift.is_allowed => Some((run, own)),
-            (None, own) => {
+            (None, own, _) => {
                 if own.is_some() || shift.follow.is_some() && could_not_follow(record) {
                     trial.shifts.push(Shift { follow: None, failed: own.map(|own| (run, own)), ..shift });
                 }
@@ -408,6 +419,10 @@ impl Retry {
             Conclusion::TooSeldom
         } else if let Some(why) = new.missed_aim(old) {
             after.no_verdict_reason = Some(why);
+            Conclusion::NoVerdict
+        } else if let Some(times) = self.margins.unexcused() {
+            let advice = "if no fault may come then, say when they may with `fork_at` and a sweep's `gap`";
+            after.no_verdict_reason = Some(format!("they fail that way with the faults at {times}; {advice}"));
             Conclusion::NoVerdict
         } else if self.trials.keys().any(|number| number % 2 == 1) {
             // Those that are left when time is up may be the ones that hang.

@@ -11,6 +11,16 @@ fn retry(seed: u64, seconds: &[u64], fails: impl Fn(bool, u64, &[u64]) -> Option
     let (new, restart) =
         (Episode { limit_ns: old.limit_ns + 1, ..old.clone() }, Action::Restart { member: 3, lose_unsynced: None });
     old.faults = seconds.iter().map(|at| Fault::new(at * SECOND, restart.clone())).collect();
+    retry_between(&old, &new, seed, fails)
+}
+
+/// The two differ in their limits.
+fn retry_between(
+    old: &Episode,
+    new: &Episode,
+    seed: u64,
+    fails: impl Fn(bool, u64, &[u64]) -> Option<&'static str>,
+) -> Retried {
     let run = |episode: &Episode| {
         let member = |(index, name)| MemberRecord { index, name, ..MemberRecord::default() };
         let members = (0..).zip(episode.member_names()).map(member).collect();
@@ -26,7 +36,7 @@ fn retry(seed: u64, seconds: &[u64], fails: impl Fn(bool, u64, &[u64]) -> Option
     let mut seeded = (seed << 16..).map(|seed| Episode { seed: Some(seed), ..old.clone() });
     let old = seeded.find(|it| run(it).reason.as_deref() == Some("lost")).unwrap();
     let mut farm = Farm::new(new.clone(), Goal::Retry, 100_000, 1);
-    farm.search = farm.search.retrying(&old, &new, &RetrySettings { record: run(&old), failure: None, runs: None });
+    farm.search = farm.search.retrying(&old, new, &RetrySettings { record: run(&old), failure: None, runs: None });
     while farm.step(run) {
         if farm.runs.is_multiple_of(97) {
             farm.change_leader();
@@ -88,4 +98,47 @@ fn a_last_check_at_another_time_spoils_no_fix() {
     let fails =
         |is_new, _, seconds: &[u64]| if is_new { 180..200 } else { 60..65 }.contains(&seconds[0]).then_some("lost");
     assert_eq!(retry(0, &[62], fails).conclusion, Conclusion::Fixed);
+}
+
+#[test]
+fn a_bug_that_moves_into_the_last_quarter_is_no_last_check() {
+    for from in [151, 165, 180] {
+        let fails = |is_new, _, seconds: &[u64]| {
+            if is_new { from..from + 5 } else { 60..65 }.contains(&seconds[0]).then_some("lost")
+        };
+        assert_eq!(retry(0, &[62], fails).conclusion, Conclusion::NoVerdict, "{from}");
+    }
+}
+
+#[test]
+fn an_earlier_time_at_which_both_fail_is_a_set_up_only_if_it_reaches_the_start() {
+    for (from, conclusion) in [(0, Conclusion::Fixed), (20, Conclusion::NoVerdict)] {
+        let fails = |is_new: bool, _, seconds: &[u64]| {
+            ((from..30).contains(&seconds[0]) || !is_new && seconds[0] == 62).then_some("lost")
+        };
+        assert_eq!(retry(0, &[62], fails).conclusion, conclusion, "{from}");
+    }
+}
+
+#[test]
+fn a_longer_time_out_is_a_fix_only_if_no_fault_may_last_so_long() {
+    let swept =
+        Episode { branches: Vec::new(), ..episode("actions = ['freeze']\nfaults = 2\nlasting = ['1s', '15s']") };
+    let plain = Episode { sweeps: Vec::new(), ..swept.clone() };
+    let freezes = |seconds: [u64; 4], drawn| {
+        let actions = [Action::Freeze { member: 0 }, Action::Thaw { member: 0 }].into_iter().cycle();
+        Vec::from_iter(seconds.into_iter().zip(actions).map(|(at, it)| Fault { drawn, ..Fault::new(at * SECOND, it) }))
+    };
+    let written = Episode { faults: freezes([30, 45, 47, 62], false), ..plain.clone() };
+    for (new, drawn) in [(swept, true), (written, false)] {
+        let old = Episode { faults: freezes([30, 35, 37, 42], drawn), limit_ns: new.limit_ns - 1, ..plain.clone() };
+        for (time_out, conclusion) in
+            [(7, Conclusion::StillFails), (15, Conclusion::StillFails), (16, Conclusion::Fixed)]
+        {
+            let fails = |is_new, _, seconds: &[u64]| {
+                seconds.chunks(2).all(|it| it[1] - it[0] >= if is_new { time_out } else { 5 }).then_some("lost")
+            };
+            assert_eq!(retry_between(&old, &new, 0, fails).conclusion, conclusion, "{drawn} {time_out}");
+        }
+    }
 }
