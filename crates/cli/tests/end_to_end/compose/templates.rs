@@ -129,3 +129,10 @@ fn the_table_has_the_assertions_of_python_sources_that_never_ran() {
     assert!(table.contains(rows) && !table.contains("in a library"), "{table}");
     assert_eq!(scratch.report("c")["assertions"][1]["location"], "/app/a.py:2");
 }
+
+#[test]
+fn a_command_that_fails_is_one_failure() {
+    let scratch = with_commands(&[("t/singleton_driver_x", "exit 3")]);
+    scratch.with_images(&["run", "c.yaml"]).exits(1);
+    assert_eq!(scratch.report("c")["failures"].as_array().unwrap().len(), 1);
+}

@@ -20,8 +20,14 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
     let Some(outcome @ (Outcome::Fail | Outcome::Timeout)) = record.outcome else { return Vec::new() };
     let (reason, is_assertion) = (record.reason.clone().unwrap_or_default(), record.cause() == Some(Cause::Assertion));
     let broken = record.assertions.iter().filter(|assertion| assertion.broken).map(|assertion| &assertion.message);
-    let (named, others): (Vec<_>, Vec<_>) =
-        broken.partition(|message| is_assertion && reason.ends_with(&format!(" {message:?}")));
+    // A test command's exit is an assertion too, of which the reason already tells.
+    let is_told = |message: &String| {
+        let command = message.strip_suffix(" exits with 0").filter(|_| is_assertion);
+        command.is_some_and(|command| reason.starts_with(&format!("the test command {command} of ")))
+    };
+    let (named, others): (Vec<_>, Vec<_>) = broken
+        .filter(|message| !is_told(message))
+        .partition(|message| is_assertion && reason.ends_with(&format!(" {message:?}")));
     // What a member printed last says nothing of which assertion it broke.
     let culprit = record.members.iter().find(|member| Some(&member.name) == record.culprit.as_ref());
     let exited = culprit.filter(|member| outcome == Outcome::Fail && !is_assertion && member.exit_code.is_some());
