@@ -70,7 +70,7 @@ fn a_drivers_own_lines_are_not_taken_for_a_trace_or_a_runners() {
 #[test]
 fn a_crash_has_its_message_and_its_place() {
     assert_eq!(sample!("go-panic"), ["panic: assignment to entry in nil map | main.go:2"]);
-    assert_eq!(sample!("python"), ["AssertionError | driver.py:2"]);
+    assert_eq!(sample!("python"), ["AssertionError: assert a == b | driver.py:2"]);
     assert_eq!(sample!("rust"), ["called `Option::unwrap()` on a `None` value | main.rs:1"]);
     assert_eq!(
         sample!("java"),
@@ -100,7 +100,10 @@ fn gos_cause_shows_in_events_before_a_clean_up_and_in_a_time_out() {
 
 #[test]
 fn what_a_test_printed_is_no_part_of_pytests_report() {
-    let found = ["test_a | AssertionError: lost | test_a.py:3", "test_d | RuntimeError: stale | test_a.py:9"];
+    let found = [
+        "test_a | AssertionError: lost | test_a.py:3",
+        "test_d | KeyError: 'a' ... RuntimeError: stale | test_a.py:8, test_a.py:9",
+    ];
     assert_eq!(sample!("pytest-captured"), found);
 }
 
