@@ -1,6 +1,11 @@
 //! Picks what says most from the end of some output.
 
-use super::{BYTES_KEPT, Complaint, LAST_BURST_NS, sanitizers::Sanitizers, traces};
+use super::{
+    BYTES_KEPT, Complaint, LAST_BURST_NS,
+    sanitizers::Sanitizers,
+    traces,
+    wrappers::{self, Wrappers},
+};
 use itertools::Itertools;
 use std::collections::VecDeque;
 
@@ -48,9 +53,14 @@ pub struct Ending {
     /// The first and the last that it did. Each may be the cause of what followed, or harmless, so all count.
     outlived: Vec<Said>,
     last_thrown: Option<Said>,
+    wrappers: Wrappers,
+    /// The first and the last of the earlier exceptions that go with that one.
+    wrapped: Vec<Said>,
     sanitizers: Sanitizers,
     /// Of a Python traceback that has yet to name its exception.
     traceback: traces::PythonFrames,
+    /// The line that its last frame quotes, if that is an `assert`.
+    asserted: Option<String>,
 }
 
 #[derive(Clone)]
@@ -83,7 +93,9 @@ pub fn is_aside(text: &str) -> bool {
 
 /// Whether it begins the report of an exception or a panic.
 pub fn begins_trace(text: &str) -> bool {
-    text.starts_with("Traceback (most") || PANICS.iter().any(|opening| text.starts_with(opening))
+    text.starts_with("Traceback (most")
+        || wrappers::begins_group(text)
+        || PANICS.iter().any(|opening| text.starts_with(opening))
 }
 
 /// A complaint's message without its closing lines that say only that the member is going. Those come in some runs only.
@@ -123,6 +135,11 @@ impl Said {
         mentions(&self.text, words)
     }
 
+    /// Its first line only leads up to what it has to say.
+    fn awaits_more(&self) -> bool {
+        self.is_thrown && self.text.ends_with(':') && self.text.len() < BYTES_KEPT
+    }
+
     /// Takes in the next line, which may be one of its frames.
     fn trace(&mut self, place: Option<String>) {
         // A cause's own frames may all be a library's, or left out. Then the place of what it caused stands.
@@ -136,6 +153,14 @@ impl Said {
 impl Ending {
     pub fn add(&mut self, at_ns: u64, text: String) {
         let is_old = |earlier: &Said| at_ns.saturating_sub(earlier.at_ns) > LAST_BURST_NS;
+        let (is_wrapped, text) = self.wrappers.read(&text);
+        if let Some(thrown) = self.last_thrown.take_if(|_| is_wrapped) {
+            self.wrapped.truncate(1);
+            self.wrapped.push(thrown);
+            self.said.clear();
+        }
+        self.wrapped.retain(|thrown| !is_old(thrown));
+        let Some(text) = text.map(str::to_owned) else { return };
         self.panic.take_if(|panic| is_old(panic));
         self.outlived.retain(|panic| !is_old(panic));
         let is_indented = text.starts_with(char::is_whitespace);
@@ -149,9 +174,17 @@ impl Ending {
         self.sanitizers.add(&text);
         if let Some(place) = traces::place_of_python_frame(&text) {
             self.traceback.add(&text, place);
+            self.asserted = None;
         }
         match self.said.back_mut() {
-            _ if is_indented && self.traceback.is_begun() => {}
+            _ if is_indented && self.traceback.is_begun() => {
+                if text.trim_start().starts_with("assert ") {
+                    self.asserted = Some(text.trim_start().to_owned());
+                }
+            }
+            Some(last) if is_indented && last.awaits_more() && !traces::is_frame(&text) && !is_old(last) => {
+                last.text = format!("{} {}", last.text, text.trim_start());
+            }
             Some(last) if traces::is_frame(&text) || is_indented && last.is_thrown && !is_old(last) => {
                 last.trace(traces::place_of_frame(&text));
             }
@@ -159,6 +192,9 @@ impl Ending {
                 while self.said.len() > LINES_KEPT || self.said.front().is_some_and(is_old) {
                     self.said.pop_front();
                 }
+                // Only that tells one bare assertion from another once an edit may have moved their lines.
+                let asserted = self.asserted.take().filter(|_| text == "AssertionError");
+                let text = asserted.map_or(text, |asserted| format!("AssertionError: {asserted}"));
                 let mut said = Said::new(at_ns, text, self.traceback.take());
                 if let Some(caused) = self.said.back().filter(|_| said.text.starts_with("Caused by: ")) {
                     said.place.clone_from(&caused.place);
@@ -166,7 +202,11 @@ impl Ending {
                 self.said.push_back(said);
             }
         }
-        self.last_thrown = self.said.back().filter(|said| said.is_thrown).cloned().or(self.last_thrown.take());
+        if let Some(thrown) = self.said.back().filter(|said| said.is_thrown)
+            && self.last_thrown.replace(thrown.clone()).is_some_and(|earlier| !thrown.text.starts_with(&earlier.text))
+        {
+            self.wrapped.clear();
+        }
     }
 
     fn follow_panic(&mut self, at_ns: u64, text: &str) {
@@ -212,17 +252,13 @@ impl Ending {
     }
 
     pub fn complaint(mut self) -> Option<Complaint> {
+        self.outlived.append(&mut self.wrapped);
         let (outlived, reported) = (std::mem::take(&mut self.outlived), self.sanitizers.first.take());
         let says_more = |it: &Complaint| it.place.is_some() || !has_only(&it.message, &[SUMMARY_WORDS, FAREWELL_WORDS]);
         let last = self.last_complaint().filter(|last| outlived.is_empty() || says_more(last));
         // Any number of threads may meet one bug.
         let all = reported.into_iter().chain(outlived.into_iter().map(Said::complaint)).chain(last);
-        all.dedup_by(|one, other| one.place.is_some() && one.place == other.place).reduce(|first, then| Complaint {
-            test: None,
-            suite: None,
-            message: format!("{} ... {}", first.message, then.message),
-            place: first.place.into_iter().chain(then.place).reduce(|first, then| format!("{first}, {then}")),
-        })
+        all.dedup_by(|one, other| one.place.is_some() && one.place == other.place).reduce(Complaint::followed_by)
     }
 
     fn last_complaint(mut self) -> Option<Complaint> {

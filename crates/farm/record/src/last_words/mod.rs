@@ -8,6 +8,7 @@ mod go;
 mod runners;
 mod sanitizers;
 mod traces;
+mod wrappers;
 
 pub use ending::without_farewells;
 
@@ -45,6 +46,12 @@ pub struct Complaint {
 impl Complaint {
     pub(crate) fn new(message: String, place: Option<String>) -> Self {
         Self { message, place, ..Self::default() }
+    }
+
+    /// The two as one.
+    fn followed_by(self, then: Self) -> Self {
+        let place = self.place.into_iter().chain(then.place).reduce(|first, then| format!("{first}, {then}"));
+        Self::new(format!("{} ... {}", self.message, then.message), place)
     }
 }
 

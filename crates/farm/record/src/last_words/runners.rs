@@ -2,9 +2,10 @@
 //! itself or under Maven or Gradle, Node.js's own, Jest, Ginkgo, GoogleTest, and TAP.
 
 use super::{
-    Complaint,
+    BYTES_KEPT, Complaint,
     ending::{Ending, is_summary},
     traces::{PythonFrames, place},
+    wrappers::{RAISED_FROM, begins_group},
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -33,8 +34,8 @@ pub struct Runners {
 enum Report {
     /// With an exception or a panic.
     Trace(Box<Ending>),
-    /// The last exception, whose lines begin with `E`, and the last place.
-    Pytest(PythonFrames),
+    /// The last exception, whose lines begin with `E`, and the last place. Before it comes the first that it was raised from.
+    Pytest(PythonFrames, Option<Complaint>),
     /// The line after the first that ends with `Failure`, which has the place.
     GoogleTest,
     /// The first line that begins so, once it is trimmed.
@@ -148,10 +149,15 @@ impl Runners {
     }
 
     fn close(&mut self) {
-        if let Some((test, Report::Trace(ending))) = self.about.take()
-            && let Some(complaint) = ending.of_test()
-        {
-            self.note(&test, |note| (note.message, note.place) = (complaint.message, complaint.place));
+        let set = |said: Complaint, note: &mut Complaint| (note.message, note.place) = (said.message, said.place);
+        match self.about.take() {
+            Some((test, Report::Trace(ending))) => {
+                ending.of_test().into_iter().for_each(|said| self.note(&test, |note| set(said, note)));
+            }
+            Some((test, Report::Pytest(_, Some(cause)))) => {
+                self.note(&test, |note| set(cause.followed_by(note.clone()), note));
+            }
+            _ => {}
         }
     }
 
@@ -167,13 +173,26 @@ impl Runners {
     fn follow(&mut self, line: &str) {
         let Some((test, mut report)) = self.about.take() else { return };
         let rest = line.trim_start();
+        if matches!(report, Report::Pytest(..)) && begins_group(line) {
+            report = Report::Trace(Box::default());
+        }
         match &mut report {
             Report::Trace(ending) => ending.add(0, line.to_owned()),
-            Report::Pytest(frames) => {
+            Report::Pytest(frames, cause) if line == RAISED_FROM => {
+                frames.take();
+                self.note(&test, |note| _ = cause.get_or_insert_with(|| note.clone()));
+            }
+            Report::Pytest(frames, _) => {
                 let found = place(line).filter(|place| place.contains(".py:")).map(|place| frames.add(line, place));
-                let error = line.strip_prefix("E ").filter(|_| first_word(&self.previous) != "E");
+                let is_first = first_word(&self.previous) != "E";
                 self.note(&test, |note| {
-                    error.into_iter().for_each(|error| error.trim().clone_into(&mut note.message));
+                    match line.strip_prefix("E ").map(str::trim) {
+                        Some(error) if is_first => error.clone_into(&mut note.message),
+                        Some(more) if note.message.ends_with(':') && note.message.len() < BYTES_KEPT => {
+                            note.message = format!("{} {more}", note.message);
+                        }
+                        _ => {}
+                    }
                     note.place = found.or(note.place.take());
                 });
             }
@@ -244,7 +263,7 @@ impl Runners {
             }
             let test = title(line, '_')?;
             let of_fixture = test.strip_prefix("ERROR at ").and_then(|it| it.split_once(" of "));
-            return self.open(of_fixture.map_or(test, |it| it.1), Report::Pytest(PythonFrames::default()));
+            return self.open(of_fixture.map_or(test, |it| it.1), Report::Pytest(PythonFrames::default(), None));
         } else if let Some((word @ ("FAILED" | "ERROR"), listed)) = line.split_once(' ') {
             return self.pytests_list(word, listed);
         } else if let Some(listed) = line.strip_prefix("SUBFAILED") {

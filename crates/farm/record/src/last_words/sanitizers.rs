@@ -1,4 +1,4 @@
-//! The first report of Go's race detector or of a sanitizer. The program may run on for long, and then fails for it.
+//! The first report of Go's race detector, of a sanitizer or of Redis's crash handler. Much may be printed after the cause.
 
 use super::{Complaint, traces};
 
@@ -19,6 +19,13 @@ impl Sanitizers {
             if self.call.is_some() || text.starts_with("SUMMARY: ") && text.contains("Sanitizer: ") {
                 let place = text.split(' ').find_map(traces::place);
                 self.first = Some(Complaint::new(text.to_owned(), place));
+            } else if let Some((_, said)) = text.split_once(" # ")
+                && (said.starts_with("==> ") && said.ends_with(" is not true")
+                    || said.starts_with("Guru Meditation: ")
+                    || said.contains(" crashed by signal: "))
+            {
+                let place = said.split([' ', '#']).find_map(traces::place);
+                self.first = Some(Complaint::new(said.to_owned(), place));
             }
         }
     }

@@ -388,3 +388,46 @@ fn a_go_tests_log_line_is_no_failure_where_events_mark_errors() {
     assert_eq!(causes(None), ["TestA/b | lost | a_test.go:5"]);
     assert_eq!(causes(Some("error")), ["TestA | starting | a_test.go:3", "TestA/b | lost | a_test.go:5"]);
 }
+
+#[test]
+fn a_wrapped_exception_counts_beside_its_wrapper() {
+    let (lost, step) = ("Error: lost an acknowledged write", "Error: a step failed");
+    assert_eq!(sample!("python-from"), [format!("Value{lost} ... Runtime{step} | d.py:8, d.py:20")]);
+    assert_eq!(
+        sample!("python-thread"),
+        [format!("Value{lost} ... AssertionError: a worker failed | d.py:8, d.py:26")]
+    );
+    assert_eq!(sample!("python-group"), ["AssertionError | d.py:4"]);
+    assert_eq!(sample!("python-pool"), ["AssertionError ... AssertionError | d.py:4, d.py:22"]);
+    assert_eq!(sample!("node-cause"), [format!("{step} ... {lost} ... Node.js v20.20.2 | d.js:2, d.js:1")]);
+    assert_eq!(sample!("node-errors"), ["Error: lost ... Node.js v20.20.2 | a.js:1"]);
+    let from = format!("test_from | Value{lost} ... Runtime{step} | d.py:8, d.py:29");
+    assert_eq!(sample!("pytest-wrapped"), [from, format!("test_it | Value{lost} | d.py:8")]);
+}
+
+#[test]
+fn the_cause_of_an_exception_that_was_only_logged_is_no_part_of_the_next() {
+    let lines = [include_str!("samples/python-from.txt"), include_str!("samples/python.txt")].concat();
+    assert_eq!(read(lines.lines()), sample!("python"));
+}
+
+#[test]
+fn a_message_goes_on_after_a_colon() {
+    let lines = ["  File \"a.py\", line 3, in f", "OSError: the check failed:", "  lost a write", "  of key 7"];
+    assert_eq!(read(lines), ["OSError: the check failed: lost a write | a.py:3"]);
+    let lines =
+        ["= FAILURES =", "_ test_a _", "E   OSError: the check failed:", "E     lost a write", "E     of key 7"];
+    assert_eq!(read(lines), ["test_a | OSError: the check failed: lost a write"]);
+}
+
+#[test]
+fn a_crash_of_redis_has_its_cause() {
+    for (cause, place) in [
+        ("==> debug.c:522 '1 == 2' is not true", " | debug.c:522"),
+        ("Guru Meditation: DEBUG PANIC called at Unix time 1799512582 #debug.c:510", " | debug.c:510"),
+        ("Redis 7.0.15 crashed by signal: 11, si_code: 2", ""),
+    ] {
+        let logged = format!("5257:M 09 Jan 2027 16:36:22.501 # {cause}");
+        assert_eq!(read([&logged, "Suspect RAM?"]), [format!("{cause} ... Suspect RAM?{place}")]);
+    }
+}
