@@ -76,7 +76,8 @@ impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
         let leader = Self::new(controller, journal);
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
-        let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), ..Farm::default() };
+        let is_restored = leader.journal.state().restored_at_s().is_some();
+        let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), is_restored, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
         leader.load_teams(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;

@@ -40,6 +40,7 @@ impl Hosts<'_> {
     }
 
     fn tick(self, farm: &mut Farm) {
+        self.age_unfound(farm, TICK);
         let mut expired = Vec::new();
         let view = |host: &Host| (host.offer(), host.is_heard());
         farm.hosts.change_all(view, |name, host| {

@@ -6,6 +6,7 @@ mod inbox;
 mod knocking;
 pub mod leases;
 mod limbo;
+mod relocating;
 
 use super::{
     leader::{Leader, date},
@@ -225,6 +226,9 @@ impl<'a> Hosts<'a> {
     }
 
     fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, loss: Loss) {
+        if farm.may_have_moved(id) {
+            return farm.unfound.push((id, host.to_owned(), loss));
+        }
         farm.tell(host, ToAgent::Remove(id));
         let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else { return };
         // A part that has ended has nothing more to give.

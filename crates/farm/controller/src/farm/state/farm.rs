@@ -61,6 +61,11 @@ pub struct Farm {
     pub spares_callers: bool,
     /// The lost hosts whose callers' clusters are kept for now, and for how long other hosts have been back without them.
     pub limbo: HashMap<String, Duration>,
+    pub is_restored: bool,
+    /// For how long this leader could have heard its hosts.
+    pub hearing_time: Duration,
+    /// The parts that their hosts lack, and that are lost unless their clusters turn up elsewhere.
+    pub unfound: Vec<(ClusterId, String, super::Loss)>,
     pub demands: lockstep_placing::Demands,
     pub warmth: Warmth,
     /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].

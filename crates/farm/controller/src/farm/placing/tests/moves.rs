@@ -311,3 +311,46 @@ async fn a_part_goes_to_a_host_that_cannot_reach_its_peer_only_as_its_last_hope(
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_restored_farm_finds_a_cluster_that_has_moved_since_its_backup_and_fails_one_that_is_nowhere() {
+    let stores = Stores::new();
+    let begin = async |leader: &Arc<Leader>| {
+        let mut old = FakeAgent::join(leader, "old");
+        [start(leader, &mut old, 0).await, start(leader, &mut old, 0).await]
+    };
+    let [moved, gone] = placing(&stores, begin).await;
+    let work = async |leader: &Arc<Leader>| {
+        leader.farm().is_restored = true;
+        let join = || FakeAgent::join_as(leader, FakeAgent::describe("new"), vec![(moved, PartState::Paused)]).unwrap();
+        let (mut old, mut new) = (FakeAgent::join(leader, "old"), join());
+        let lives = |id| leader.farm().clusters.get(&id).is_some_and(|cluster| cluster.loss.is_none());
+        assert!(lives(moved));
+        let (part, epoch_ns, until_ns, keeping, steered, prefix, own_seed, head, has_other_hosts) = <_>::default();
+        let (episode, agents) = (episode(PLAIN), vec![FakeAgent::describe("new")]);
+        let spec = LaunchSpec {
+            episode,
+            agents,
+            part,
+            epoch_ns,
+            until_ns,
+            keeping,
+            steered,
+            prefix,
+            own_seed,
+            head,
+            has_other_hosts,
+        };
+        for answer in [status(0), Answer::Spec(spec.into())] {
+            let call = new.next_call().await;
+            new.answer(&call, Ok(answer));
+        }
+        until(|| leader.farm().clusters[&moved].hosts() == ["new"]).await;
+        let mut new = join();
+        assert!(old.post_heartbeat() && new.post_heartbeat());
+        tokio::time::pause();
+        let _ = tokio::time::timeout(Duration::from_secs(12), Hosts::of(leader).keep_watching_leases()).await;
+        [moved, gone].map(lives)
+    };
+    assert_eq!(stores.term(usize::MAX, work).await, Some([true, false]));
+}

@@ -1,0 +1,8 @@
+# A restore of a lost store killed a cluster that had moved
+
+- **Found by:** The tester of the farm and its tools, a model.
+- **How it showed:** A caller's cluster moved after a backup, and the store was lost. The restored farm failed it on its old host, and deleted it on its new one.
+- **Cause:** Later places came only from the store.
+- **Fix:** For the first 10 s of a term, a restored farm neither fails nor removes a caller's cluster that it has yet to hear. A host that holds one is asked for its hosts, and the farm takes those. A move fences its old parts for good, so a part that answers is of the only living copy.
+- **Test:** `a_restored_farm_finds_a_cluster_that_has_moved_since_its_backup_and_fails_one_that_is_nowhere`.
+- **Cost:** In such a farm, a cluster that was lost between two leaders is failed up to 10 s later. One whose new host stays away for longer is still lost, as on any silent host.
