@@ -8,4 +8,4 @@
 
 **Test.** `a_revocation_outlasts_a_restore_under_another_name`.
 
-**Cost and limits.** Each start reads every note, which was not timed. A token that is revoked in a trial is revoked in the real farm too, if their controllers share a folder of notes.
+**Cost and limits.** Each start reads every note, which was not timed. A token that is revoked in a trial is revoked in the real farm [at its next restore](revocation-in-a-trial-revokes-the-real-farms-token.md), if their controllers share a folder of notes.

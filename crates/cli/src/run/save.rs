@@ -70,10 +70,12 @@ impl<'a> Saver<'a> {
             report.not_replayable.get_or_insert_with(|| why.clone());
         }
         let mut lack = if let Some(Lack::Lost(why)) = lack { Some(why) } else { None };
+        let was_cut_short = report.outcome == Outcome::ClusterFailed
+            || report.outcome == Outcome::Incomplete && (lost_members > 0 || report.warps == 0);
         if self.warps {
             match self.fetch_warps(cluster, draft.path()).await {
                 // Its log went with its host, or it never started.
-                Err(error) if error.kind == ErrorKind::NotFound && report.outcome == Outcome::ClusterFailed => {}
+                Err(error) if error.kind == ErrorKind::NotFound && was_cut_short => {}
                 Err(error) if is_loss(&error) => {
                     lack = lack.or(Some(format!("the results lack their warp log: {error}")))
                 }

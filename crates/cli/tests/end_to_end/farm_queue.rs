@@ -273,3 +273,16 @@ fn a_callers_spread_cluster_leaves_the_cores_that_it_does_not_use() {
     nodes.submit("small", &napper("small", 0.0, 0), &[]);
     eventually("the batch has run", || (nodes.batch("small")["state"] == "finished").then_some(()));
 }
+
+#[test]
+fn a_warp_log_that_went_with_a_cancelled_episodes_host_is_no_damage() {
+    let nodes = Nodes::new(1);
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    nodes.submit("b", &napper("e", 3000.0, 0), &["--keep-warps"]);
+    nodes.await_host("a", "clusters", 1);
+    crate::support::nodes::kill(&mut agent);
+    nodes.lockstep(&["cancel", "b"]).ok();
+    let collected = nodes.lockstep(&["collect", "b"]);
+    let said = collected.stdout + &collected.stderr;
+    assert!(said.contains("cancelled") && !said.contains("lost or altered"), "{said}");
+}

@@ -345,3 +345,12 @@ fn streams_of_an_earlier_term_of_the_same_controller_miss_no_revocation_and_no_m
     assert_eq!(nodes.finish(&id)["outcome"], "pass");
     assert_eq!(Vec::from_iter(followed), ["after"]);
 }
+
+#[test]
+fn a_team_collects_a_batch_that_the_operator_submitted_for_it() {
+    let farm = Farm::up(1);
+    let red = new_token(&farm, "red", ALL);
+    farm.write("f", "text").write("e.toml", napper("e", 0.0, 0) + "files = { '/f' = 'f' }");
+    farm.lockstep(&["run", "e.toml", "--batch", "b@red", "--detach"]).ok();
+    as_holder(&farm, &red, &["collect", "b"]).ok();
+}

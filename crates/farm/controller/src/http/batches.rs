@@ -105,10 +105,14 @@ async fn submit_batch(
     let parsed = tokio::task::spawn_blocking(move || Json::from_bytes(text.get().as_bytes())).await?;
     let Json::<Submission>(mut submission) =
         parsed.map_err(|rejection| ErrorKind::BadInput.because(rejection.body_text()))?;
-    if !who.is_operator() {
-        leader.check_sees_files(&who, &Vec::from_iter(uploads_of(&mut submission.episodes))).await?;
+    let team = lockstep_api::Team::of_batch(&key);
+    let files = if team.is_operator() { Vec::new() } else { Vec::from_iter(uploads_of(&mut submission.episodes)) };
+    leader.check_sees_files(&who, &files).await?;
+    let batch = Batches::of(&leader).submit(&key, submission).await?;
+    if who.is_operator() {
+        leader.give_files(&team, &files).await?;
     }
-    Ok(Json(for_caller(&leader, &who, Batches::of(&leader).submit(&key, submission).await?)))
+    Ok(Json(for_caller(&leader, &who, batch)))
 }
 
 /// A batch's progress

@@ -39,7 +39,7 @@ async fn put_file(
     body: Body,
 ) -> Reply<()> {
     leader.objects().for_team(who.team()).put_file(path.digest()?, body_stream(body)).await?;
-    leader.give_files(&who, [&path.digest]).await?;
+    leader.give_files(who.team(), [&path.digest]).await?;
     Ok(leader.journal.check_store().await?)
 }
 

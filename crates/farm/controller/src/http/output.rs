@@ -182,7 +182,7 @@ async fn get_warps(Extension(leader): Leading, routes: Routes, Id(id): Id) -> Re
     }
     let Some(log) = leader.objects().warps(id).await? else {
         let why = match leader.objects().status(id).await?.batch {
-            Some(_) => "its batch did not ask to keep warp logs",
+            Some(_) => "its batch did not ask to keep warp logs, or no host handed one in",
             None => "it was lost with the cluster's hosts",
         };
         return Err(ErrorKind::NotFound.because(format!("cluster {id} has no warp log: {why}")).into());

@@ -30,7 +30,7 @@ async fn keep_recording(Extension(leader): Leading, Extension(who): Asking, Id(i
     let episode = leader.keep_recording(id, Keeper::Caller).await?;
     // A token that reads another team's can fetch it as it is, and must leave its own team nothing.
     if let Some(Follow { recording: Source::Stored(digest), .. }) = episode.follow.as_ref().filter(|_| is_own) {
-        leader.give_files(&who, [digest]).await?;
+        leader.give_files(who.team(), [digest]).await?;
     }
     Ok(Json(episode))
 }

@@ -48,7 +48,7 @@ async fn upload_saved_cluster(
     body: Body,
 ) -> Reply<Json<StartRequest>> {
     let mut request = leader.take_saved(who.team(), body_stream(body)).await?;
-    leader.give_files(&who, &files_of(&mut request)).await?;
+    leader.give_files(who.team(), &files_of(&mut request)).await?;
     Ok(Json(request))
 }
 

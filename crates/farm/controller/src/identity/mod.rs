@@ -128,7 +128,7 @@ impl Witness {
 pub struct Identity {
     witnesses: Arc<[Witness]>,
     /// What the notes of any place said at the start, since a farm may be restored under another name.
-    revocations: BTreeSet<(u64, String)>,
+    revocations: BTreeSet<(u64, u64, String)>,
     forgotten: Vec<FarmId>,
     /// Those that were given up by deleting their folder.
     deleted: Vec<FarmId>,
@@ -245,17 +245,24 @@ impl Identity {
         given_up.chain(self.lost_revocations(state)).chain([Halt::end()]).collect()
     }
 
-    fn revoked(&self, farm: FarmId) -> BTreeSet<String> {
+    /// A later epoch in another place is a trial of a restore, whose revocations are its own.
+    fn revoked(&self, state: &State) -> BTreeSet<String> {
+        let Position { farm, epoch, .. } = state.position();
         self.memories()
             .filter(|(memory, _)| memory.position.farm == farm)
             .flat_map(|(memory, _)| memory.revoked)
-            .chain(self.revocations.iter().filter(|(its, _)| *its == farm.0).map(|(_, hash)| hash.clone()))
+            .chain(
+                self.revocations
+                    .iter()
+                    .filter(|(its, when, _)| *its == farm.0 && *when <= epoch)
+                    .map(|(.., hash)| hash.clone()),
+            )
             .collect()
     }
 
     /// The writes that revoke what this controller has seen revoked, and a state has not.
     pub(crate) fn lost_revocations(&self, state: &State) -> Vec<Write> {
-        let mut lost = self.revoked(state.farm);
+        let mut lost = self.revoked(state);
         state.records.names(REVOCATIONS).for_each(|hash| _ = lost.remove(hash));
         lost.iter().flat_map(|hash| revoke(hash)).collect()
     }
@@ -269,7 +276,7 @@ impl Identity {
     /// Takes a state that may be served.
     pub(crate) fn remember(&self, state: &State) {
         self.idle.lock().take_if(|idle| *idle == state.farm && holds_work(&state.records));
-        let revoked = self.revoked(state.farm).into_iter().chain(state.records.names(REVOCATIONS).map(str::to_owned));
+        let revoked = self.revoked(state).into_iter().chain(state.records.names(REVOCATIONS).map(str::to_owned));
         let memory = Memory { position: state.position(), revoked: revoked.collect(), is_of_this_store: true };
         self.witnesses.iter().for_each(|witness| *witness.seen.lock() = vec![memory.clone()]);
     }
@@ -319,6 +326,28 @@ pub fn refusal(sign: String, farm: FarmId, held: Option<FarmId>) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_revocation_in_another_place_counts_unless_it_is_of_a_later_epoch() {
+        let home = tempfile::tempdir().unwrap();
+        let identity = |place: &str| {
+            let notes = Notes::new(place.to_owned(), vec![home.path().to_owned()], 1);
+            Identity::new(vec![notes], Vec::new(), SystemTime::now()).unwrap()
+        };
+        let state = |epoch: u64| {
+            let mut json = serde_json::json!(State::new(FarmId(1), 0, Records::default(), 0));
+            json["epoch"] = epoch.into();
+            serde_json::from_value::<State>(json).unwrap()
+        };
+        let (trial, mut tried) = (identity("trial"), state(2));
+        tried.records.apply(revoke("hash"));
+        trial.remember(&tried);
+        trial.write_last_notes();
+        assert_eq!(
+            [1, 2, 3].map(|epoch| identity("real").lost_revocations(&state(epoch)).is_empty()),
+            [true, false, false]
+        );
+    }
 
     #[test]
     fn a_note_that_hangs_is_waited_for_only_once() {

@@ -104,11 +104,15 @@ impl Notes {
         Self { store: store.unwrap_or(&self).place.clone(), ..self }
     }
 
-    /// The farm and the hash of each token that a note of any place has as revoked.
-    pub(super) fn all_revocations(&self) -> BTreeSet<(u64, String)> {
+    /// The farm, the epoch and the hash of each token that a note of any place has as revoked.
+    pub(super) fn all_revocations(&self) -> BTreeSet<(u64, u64, String)> {
         let files = self.folders.iter().filter(|folder| is_own(folder)).flat_map(fs::read_dir).flatten().flatten();
         let notes = files.filter_map(|file| serde_json::from_slice::<Note>(&fs::read(file.path()).ok()?).ok());
-        notes.flat_map(|Note { farm, revoked, .. }| revoked.into_iter().map(move |hash| (farm.0, hash))).collect()
+        notes
+            .flat_map(|Note { farm, seen, revoked, .. }| {
+                revoked.into_iter().map(move |hash| (farm.0, seen.map_or(0, |seen| seen.epoch), hash))
+            })
+            .collect()
     }
 
     /// A folder is noted as it was named, and as where that leads, so that another name for it finds the note too.

@@ -284,8 +284,10 @@ impl Objects {
     /// Those of these clusters that warped and ended well, and have no warp log.
     pub(crate) async fn lacking_warps(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
         let look = async |cluster| {
-            let (status, _, objects) = self.handed_in(cluster).await?;
-            let is_due = status.state == ClusterState::Ended && status.warps > 0;
+            let objects = self.list(&folder_of(cluster)).await?;
+            let Read::<Cluster> { value: status, files, .. } = self.latest(cluster, &objects, STATUS).await?;
+            // One that was cut short names what its hosts handed in.
+            let is_due = status.state == ClusterState::Ended && status.warps > 0 && files.handed_in.is_none();
             Ok((is_due && numbered(&objects, Upload::Warps.as_str()).is_empty()).then_some(cluster))
         };
         stream::iter(clusters).map(look).buffered(CLUSTERS_AT_ONCE).try_filter_map(future::ok).try_collect().await

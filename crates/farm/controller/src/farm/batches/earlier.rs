@@ -1,6 +1,6 @@
 //! Batches that an earlier release accepted.
 
-use super::Batches;
+use super::{Batches, searches::Searches};
 use crate::farm::state::BatchRecord;
 use lockstep_api::{ErrorKind, Result, RetrySettings, Submission};
 use lockstep_episode::{Episode, guess_tables};
@@ -9,6 +9,7 @@ use tokio::task::spawn_blocking;
 impl Batches<'_> {
     /// Fills in what an earlier release did not note of a batch, unless its submission is lost.
     pub async fn complete(self, id: &str) -> Result<()> {
+        self.conclude_search(id).await?;
         let digest = |record: &BatchRecord| record.namesake_bits.is_none().then(|| record.submission.clone());
         let Some(digest) = digest(&self.leader.farm().batch(id)?.record) else { return Ok(()) };
         let submission = match self.leader.objects().value(&digest).await {
@@ -18,6 +19,22 @@ impl Batches<'_> {
         let mut farm = self.leader.farm();
         let same = farm.batches.get_mut(id).filter(|batch| batch.record.submission == digest);
         same.into_iter().for_each(|batch| batch.record.note(&submission));
+        Ok(())
+    }
+
+    async fn conclude_search(self, id: &str) -> Result<()> {
+        let unconcluded = |it: &BatchRecord| {
+            (it.search.is_some() && it.ended_at_s.is_some() && it.conclusion.is_none()).then_some(it.submitted_at_ns)
+        };
+        let Some(stamp) = unconcluded(&self.leader.farm().batch(id)?.record) else { return Ok(()) };
+        let status = match Searches::of(self.leader).status(id).await {
+            Err(error) if error.kind != ErrorKind::Unavailable => return Ok(()),
+            status => status?,
+        };
+        if let Some(batch) = self.leader.farm().batches.get_mut(id).filter(|it| unconcluded(&it.record) == Some(stamp))
+        {
+            batch.record.conclusion = Some(lockstep_search::conclude(&status, batch.record.state));
+        }
         Ok(())
     }
 

@@ -1,25 +1,25 @@
 //! Which teams hold each upload. The store has one copy, but to know a digest is not to hold its file.
 
 use crate::{farm::leader::Leader, principal::Principal, store::Write};
-use lockstep_api::{Error, ErrorKind, Result};
+use lockstep_api::{Error, ErrorKind, Result, Team};
 
 const FOLDER: &str = "holders-1/";
 
-fn key(digest: &str, principal: &Principal) -> String {
-    format!("{FOLDER}{digest}/{}", principal.team())
+fn key(digest: &str, team: &Team) -> String {
+    format!("{FOLDER}{digest}/{team}")
 }
 
 impl Leader {
-    async fn holds(&self, principal: &Principal, digest: &str) -> Result<bool> {
-        Ok(principal.is_operator() || self.store().get::<()>(&key(digest, principal)).await?.is_some())
+    async fn holds(&self, team: &Team, digest: &str) -> Result<bool> {
+        Ok(team.is_operator() || self.store().get::<()>(&key(digest, team)).await?.is_some())
     }
 
     pub(crate) async fn sees_file(&self, principal: &Principal, digest: &str) -> Result<bool> {
-        Ok(principal.sees_all() || self.holds(principal, digest).await?)
+        Ok(principal.sees_all() || self.holds(principal.team(), digest).await?)
     }
 
-    /// For files that the caller has sent, or that were made for it.
-    pub(crate) async fn give_files(&self, to: &Principal, digests: impl IntoIterator<Item = &String>) -> Result<()> {
+    /// For files that a team has sent, or that were made for it.
+    pub(crate) async fn give_files(&self, to: &Team, digests: impl IntoIterator<Item = &String>) -> Result<()> {
         for digest in digests {
             if !self.holds(to, digest).await? {
                 self.journal.write([Write::put(key(digest, to), &())]);

@@ -527,3 +527,15 @@ async fn a_backup_misses_the_output_that_a_failed_cluster_handed_in() {
     fs::remove_file(stores.path(&format!("v1/results/{id}/output-0.sealed"))).unwrap();
     assert!(lacking().await.concat().contains(&id.to_string()));
 }
+
+#[tokio::test]
+async fn a_search_that_ended_under_an_earlier_release_gets_its_conclusion() {
+    let stores = Stores::new();
+    stores.search_and_find(true).await;
+    let work = async |leader: &Arc<Leader>| {
+        let stored = leader.farm().batches.get_mut(BATCH).unwrap().record.conclusion.take().unwrap();
+        Batches::of(leader).complete(BATCH).await.unwrap();
+        assert_eq!(Batches::of(leader).describe(BATCH).unwrap().conclusion, Some(stored));
+    };
+    stores.lead(work).await;
+}

@@ -1,0 +1,8 @@
+# A revocation in a trial revoked the real farm's token
+
+- **Found by:** The tester of the farm and its tools, a model.
+- **How it showed:** A token was revoked in a trial of a restore on the controller's machine. The real controller revoked it too, at its next start.
+- **Cause:** It took the revocations of [every place's note](restore-into-a-new-place-brings-a-revoked-token-back.md).
+- **Fix:** Another place's note does not count if its epoch is later than the state's.
+- **Test:** `a_revocation_in_another_place_counts_unless_it_is_of_a_later_epoch`.
+- **Left:** A later restore of the real farm still takes the trial's revocations, since nothing says which place was the trial.
