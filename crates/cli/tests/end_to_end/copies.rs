@@ -96,3 +96,16 @@ fn fifos_and_parts_of_seconds_come_out_too() {
     farm.lockstep(&["cp", &format!("{id}:m:/d"), "."]).ok();
     assert_eq!(farm.shell("test -p d/pipe; stat -c %.9Y d d/*"), "1000.000000012\n".repeat(3));
 }
+
+#[test]
+fn a_copy_lets_nothing_run_in_a_frozen_member() {
+    let farm = Farm::up(1);
+    let faults = "guest_faults = true\nfault = [{at = '20s', freeze = 's'}, {at = '99s', thaw = 's'}]\n";
+    let feeder = "(sleep 30; for n in $(seq 40); do seq 5000; echo $n >&2; done) | /run/lockstep/exec s wc";
+    let members = member("s", &["sleep", "1h"]) + &verdict_member("v", &["sh", "-c", feeder]);
+    farm.run(&format!("{faults}{members}"), &[]).exits(0);
+    let id = farm.lockstep(&["replay", "out/episode", "--until", "60s"]).ok();
+    farm.lockstep(&["cp", &format!("{id}:s:/etc/hostname"), "copy"]).ok();
+    farm.lockstep(&["resume", &id]).ok();
+    farm.lockstep(&["wait", &id]).exits(0);
+}

@@ -3,7 +3,7 @@
 //! Where a turn ends depends on the host and on the other members, so it must never show. Going round the loop once more
 //! at the same reading changes nothing, and nor does a stop that brings no order.
 
-use super::{inbox, outbox, power, requests};
+use super::{channel, inbox, outbox, power, requests};
 use crate::{
     mm, net,
     prelude::*,
@@ -137,8 +137,10 @@ fn stand_still(at_ns: u64) {
     sched::settle();
     if inbox::obey_due_orders() {
         wake(false);
+        if !inbox::is_frozen() || channel::is_collecting() {
+            sched::run_services();
+        }
     }
-    sched::run_services();
 }
 
 fn pay(owed_ns: u64) {

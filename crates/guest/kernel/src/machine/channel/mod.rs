@@ -27,6 +27,7 @@ static CHANNELS: Global<RefCell<BTreeMap<u64, Rc<Channel>>>> = Global::new(RefCe
 #[derive(Default)]
 struct Channel {
     id: u64,
+    reads_files: bool,
     input: RefCell<VecDeque<u8>>,
     input_ended: Cell<bool>,
     credit: Cell<usize>,
@@ -38,7 +39,9 @@ struct Channel {
 }
 
 pub(super) fn open(id: u64, target: Target) {
-    let channel = Rc::new(Channel { id, credit: Cell::new(CHANNEL_WINDOW_BYTES as usize), ..Channel::default() });
+    let reads_files = matches!(target, Target::ReadFiles { .. });
+    let channel =
+        Rc::new(Channel { id, reads_files, credit: Cell::new(CHANNEL_WINDOW_BYTES as usize), ..Channel::default() });
     CHANNELS.borrow_mut().insert(id, channel.clone());
     match target {
         Target::ReadFiles { path } => channel.serve(move |channel| channel.send_files(&path)),
@@ -46,6 +49,11 @@ pub(super) fn open(id: u64, target: Target) {
         Target::Exec { command } => channel.run(command),
         Target::Connect { port } => channel.serve(move |channel| channel.forward(port)),
     }
+}
+
+/// Even a frozen member gives its files.
+pub(super) fn is_collecting() -> bool {
+    CHANNELS.borrow().values().any(|channel| channel.reads_files)
 }
 
 fn change(id: u64, events: Events, apply: impl FnOnce(&Channel)) {
