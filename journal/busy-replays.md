@@ -1,0 +1,18 @@
+# Whether busy programs replay
+
+The fix for [replays of busy loops](bugs/replay-of-a-busy-loop-often-differs.md) was checked on one program with drawn arguments. That shows little about loops of other shapes.
+
+So `checks/busy_replays.py` generates the programs. Each has one to four loops out of sixteen: stores to a heap of 4 KiB to 48 MiB, library calls, locks, recursion and readings of the clock.
+It draws one to four threads and CPUs, one of four kinds of timer with a period of 1 to 250 ms, and the compiler's flags. A fifth are built with AddressSanitizer, ThreadSanitizer or UBSan.
+A replay counts if it exits with 0 and prints what its run did, which includes each thread's count of rounds.
+
+All ran at low priority on four cores of a crowded VM, beside builds and tests on the same cores.
+
+| programs | build | at once | replayed | a run and its replay |
+|---|---|---|---|---|
+| seeds 0 to 999 | 8801d050, release | 8 | 1,000 of 1,000 | 2 s at the median, 33 s at most |
+| seeds 1,000 to 1,999 | 0312638b, debug | 6 | 1,000 of 1,000 | |
+| threads that fill a map for half a second, twice each on 1, 2 and 4 CPUs: Java with the Serial, Parallel, G1, Shenandoah and Z collectors, Go and Node | 8801d050, release | 4 | 42 of 42 | 2 to 28 s |
+
+Nothing needed mending. A model wrote the generator, and did not run it against the code before that fix, so how often it would have found that bug is not known.
+Charges are measured, so a seed fixes the program and not where it is stopped. CI keeps the fixed loops of `library_loops`.
