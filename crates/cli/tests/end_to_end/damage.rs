@@ -199,3 +199,24 @@ fn a_stalled_disk_writes_nothing_back() {
     ]);
     on_one_host_and_on(2, &(db + &judge(103) + &planned), |run| assert_eq!(run.stdout("episode", "db"), "old\n"));
 }
+
+/// What `then` prints after `first` has run and the power has gone with all that was not flushed.
+fn after_a_loss(first: &str, fault: &str, then: &str) -> String {
+    let script = format!("test -e /again && {{ {then}; exit; }}; echo data > /again; sync; {first}; sleep 1h");
+    let faults = format!("fault = [{fault}{{at = '2s', restart = 'm', lose_unsynced = true}}]\n");
+    let scratch = Scratch::new();
+    scratch.run(&format!("{FREE}{faults}{}", verdict_member("m", &["sh", "-c", &script])), &[]).exits(0);
+    scratch.stdout("episode", "m")
+}
+
+#[test]
+fn damage_to_a_flushed_file_makes_no_later_name_durable() {
+    let fault = "{at = '1s', corrupt = {member = 'm', path = '/again'}}, ";
+    assert_eq!(after_a_loss("touch /srv/new", fault, "ls /srv"), "");
+}
+
+#[test]
+fn an_emergency_remount_flushes_the_disk_and_closes_it() {
+    let first = "echo kept > /srv/a; echo u > /proc/sysrq-trigger; touch /srv/b || echo refused";
+    assert_eq!(after_a_loss(first, "", "cat /srv/a && touch /srv/b"), "refused\nkept\n");
+}

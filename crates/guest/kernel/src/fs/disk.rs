@@ -51,6 +51,10 @@ fn root() -> Rc<Dentry> {
     ROOT.borrow_mut().get_or_insert_with(load_root).clone()
 }
 
+pub fn make_disk_read_only() {
+    root().volume().is_read_only.set(true);
+}
+
 /// The next mount finds a blank disk.
 pub(super) fn discard() {
     ROOT.take();

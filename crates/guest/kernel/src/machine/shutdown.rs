@@ -176,6 +176,10 @@ pub fn sysrq_trigger() -> (u32, Body) {
             key == b'b' || key == b'c' && crate::fs::reboots_at_panic(),
             "a write to /proc/sysrq-trigger",
         ),
+        Some(b'u') => {
+            crate::fs::make_disk_read_only();
+            durability::flush_all().or(Ok(()))
+        }
         Some(b's') => durability::flush_all().or(Ok(())),
         _ => {
             unsupported("this key of /proc/sysrq-trigger", Errno::EINVAL);

@@ -164,8 +164,8 @@ impl Regular {
     pub(super) fn settle(&self, inode: &Rc<Inode>) -> Result<()> {
         self.watch_stores(&WHOLE_FILE);
         flushes::finish_for(inode);
-        self.send(inode, &WHOLE_FILE, || false);
-        journal::commit();
+        let reshapes = self.send(inode, &WHOLE_FILE, || false).is_some_and(|sent| sent.reshapes);
+        journal::commit_to(if reshapes { journal::end() } else { inode.journaled_at.get() });
         self.track(inode, |changes| changes.evict(&self.extent, &WHOLE_FILE))
     }
 
