@@ -182,3 +182,18 @@ fn a_script_may_leave_its_loop_for_a_hang_up_and_then_drain() {
         judge(60) + &member("m", &["python3", "-c", script]) + &faults(&[(3, &signal("m", "python3", "HUP"))]);
     Scratch::new().run(&episode, &["--computing", "free"]).exits(0);
 }
+
+#[test]
+fn a_success_that_a_faults_signal_asked_for_is_no_verdict() {
+    let (scratch, yielding) = (Scratch::new(), "bash -c 'trap \"exit 0\" TERM; sleep 99 & wait; false'");
+    for (script, outcome) in [
+        (format!("exec {yielding}"), "incomplete"),
+        (format!("{yielding}; exit $?"), "incomplete"),
+        (format!("{yielding}; sleep 5"), "pass"),
+        ("trap '' TERM; bash -c 'sleep 9; true'".to_owned(), "pass"),
+    ] {
+        let fault = "fault = [{at = '5s', signal = {member = 'm', process = 'bash', signal = 'TERM'}}]";
+        scratch.run(&format!("computing = 'free'\n{fault}\n{}", verdict_member("m", &["sh", "-c", &script])), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], outcome, "{script}");
+    }
+}

@@ -138,6 +138,8 @@ pub enum Doubt {
     MappedAssertions,
     /// A command went on after a fault's signal, and later ended with this, which is that signal's code.
     Exit(u8),
+    /// The member's command exited with 0 after a fault's signal had asked for that.
+    Success,
 }
 
 /// What the names of test commands begin with.

@@ -8,12 +8,18 @@ use crate::{
     sched::{self, Task, TaskKind, clock},
 };
 use linux_raw_sys::general::{SIGKILL, SIGTERM};
-use lockstep_device::{FromGuest, Stream, service::News};
+use lockstep_device::{
+    FromGuest, Stream,
+    service::{Doubt, News},
+};
 
 /// Counts the command's starts and ends. An exit is the command's own only if this has not moved since its start.
 static RUN: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 static FIRST_PROCESS: Global<Cell<u32>> = Global::new(Cell::new(0));
+
+/// The agent has been told that its last exit may have been a fault's doing.
+static IS_IN_DOUBT: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// The command's thread, until its skew has passed.
 static STARTING: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
@@ -63,6 +69,7 @@ pub(super) fn wake_at_end(task: Rc<Task>) {
 fn launch(run: u64) {
     let (stdin, its_writer) = power::boot().service.stdin_open.then(|| crate::io::pipe::pair(0).into()).unzip();
     signal_faults::forget();
+    set_doubt(false);
     let on_exit = Box::new(move |code| {
         drop::<Option<Rc<_>>>(its_writer);
         if RUN.get() != run {
@@ -80,6 +87,7 @@ fn launch(run: u64) {
             {
                 service::tell(News::NoJob);
             }
+            set_doubt(code == 0 && signal_faults::may_have_cut_short(FIRST_PROCESS.get()));
             outbox::send_in_flight(&FromGuest::Exited {
                 code,
                 at_ns: clock::now(),
@@ -100,6 +108,12 @@ fn launch(run: u64) {
     }
     FIRST_PROCESS
         .set(process::launch(Launch { stdin, prelude: wait_out_skew, ..Launch::new(command, outputs, on_exit) }).id());
+}
+
+fn set_doubt(holds: bool) {
+    if IS_IN_DOUBT.replace(holds) != holds {
+        service::tell(News::Doubt(Doubt::Success, holds));
+    }
 }
 
 /// Machines that are switched on together do not start together, so the seed says who is first.

@@ -254,7 +254,10 @@ pub(super) fn run_test(id: u32, name: String) {
         console::print_line(format!("test command {name} starts").as_bytes());
         let (run, command) = (command::run(), vec![format!("{TEMPLATES}/{name}")]);
         let on_exit = Box::new(move |code| {
-            let is_its_own = TESTS.borrow_mut().remove(&id).is_some()
+            let is_its_own = TESTS
+                .borrow_mut()
+                .remove(&id)
+                .is_some_and(|pid| code != 0 || !super::signal_faults::may_have_cut_short(pid))
                 && command::run() == run
                 && !super::shutdown::has_begun()
                 && !super::signal_faults::explain(code);

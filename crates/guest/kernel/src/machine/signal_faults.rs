@@ -40,6 +40,10 @@ impl Hit {
         self.left_ns > SHUTDOWN_NS - PROMPT_NS
     }
 
+    fn asks_for_an_end(&self) -> bool {
+        self.left_ns > 0 && ASKING_FOR_AN_END.contains(&self.signal)
+    }
+
     fn seems_survived(&self) -> bool {
         !self.is_recent() && self.reaction.as_ref().is_some_and(|reaction| !reaction.is_shutdown())
     }
@@ -48,11 +52,21 @@ impl Hit {
 /// A process has just ended for a fault.
 struct End {
     code: i32,
+    /// Its [`Process::launch`].
+    launch: u32,
     at_ns: u64,
     is_doubtful: bool,
     /// Those that may pass the code on, and what is left of the time for that.
     ancestors: Vec<Weak<Process>>,
     left_ns: u64,
+}
+
+impl End {
+    fn new(process: &Process, code: i32, is_doubtful: bool) -> Self {
+        let ancestors = core::iter::successors(process.parent(), |child| child.parent());
+        let ancestors = ancestors.map(|ancestor| Rc::downgrade(&ancestor)).collect();
+        Self { code, launch: process.launch, at_ns: clock::now(), is_doubtful, ancestors, left_ns: PASSED_ON_NS }
+    }
 }
 
 /// A process that a fault has stopped, by this name.
@@ -133,7 +147,7 @@ pub fn note_going_on(process: &Process) {
 
 /// Whether a process has just been told to end, so that an exit with 0 need not mean that the command's work is done.
 pub(super) fn have_asked_for_an_end() -> bool {
-    HITS.borrow().iter().any(|hit| hit.left_ns > 0 && ASKING_FOR_AN_END.contains(&hit.signal))
+    HITS.borrow().iter().any(Hit::asks_for_an_end)
 }
 
 /// Whether a signal may have brought on the command's end, however late and with whatever code.
@@ -187,6 +201,13 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     count_time();
     note_going_on(process);
     let code = status.shell_code();
+    if code == 0
+        && HITS.borrow().iter().any(|hit| core::ptr::eq(hit.process.as_ptr(), process) && hit.asks_for_an_end())
+    {
+        let mut ends = ENDS.borrow_mut();
+        ends.retain(|end| end.code != 0 || end.left_ns > 0);
+        return ends.push(End::new(process, code, false));
+    }
     let is_its_hit = |hit: &&Hit| core::ptr::eq(hit.process.as_ptr(), process) && 128 + hit.signal as i32 == code;
     let left_ns = HITS.borrow().iter().find(is_its_hit).map(|hit| hit.left_ns);
     let is_doubtful = !matches!(fatal, Some(Sender::Outside))
@@ -206,15 +227,19 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     let mut ends = ENDS.borrow_mut();
     ends.retain(|end| end.code != code);
     if is_by_fault {
-        let ancestors = core::iter::successors(process.parent(), |child| child.parent());
-        let ancestors = ancestors.map(|ancestor| Rc::downgrade(&ancestor)).collect();
-        ends.push(End { code, at_ns: clock::now(), is_doubtful, ancestors, left_ns: PASSED_ON_NS });
+        ends.push(End::new(process, code, is_doubtful));
     }
+}
+
+/// Whether a launched command, which has just exited with 0, may have done so because a fault asked for an end.
+pub(super) fn may_have_cut_short(launch: u32) -> bool {
+    ENDS.borrow().iter().any(|end| end.code == 0 && end.launch == launch && end.left_ns > 0)
 }
 
 /// Whether the command, which has just ended with this code, may have done so for a fault. It tells of any doubt.
 pub(super) fn explain(code: i32) -> bool {
-    let is_doubtful = ENDS.borrow().iter().find(|end| end.code == code && end.left_ns > 0).map(|end| end.is_doubtful);
+    let is_doubtful =
+        ENDS.borrow().iter().find(|end| code != 0 && end.code == code && end.left_ns > 0).map(|end| end.is_doubtful);
     if is_doubtful == Some(true) {
         service::tell(News::Doubt(Doubt::Exit(code as u8), true));
     }

@@ -10,7 +10,7 @@ impl World {
         let is_harmless = matches!(doubt, Doubt::Exit(code) if spec.may_crash || self.will_restart(member, code.into()))
             && !spec.verdict
             && !self.has_tests_in(member);
-        if is_harmless || self.waiver_of_format().is_some() {
+        if is_harmless || doubt == Doubt::Success && !spec.verdict || self.waiver_of_format().is_some() {
             return;
         }
         let [since_ns, until_ns] = self.ledger.doubts.entry((member, doubt)).or_insert([at_ns; 2]);
@@ -28,6 +28,10 @@ impl World {
                 Doubt::MappedAssertions => format!(
                     "what {name} stored in a mapped file of assertions was not checked: \
                     write to that file, or keep it under 16 MiB and unmap it before the verdict"
+                ),
+                Doubt::Success => format!(
+                    "{name} exited with 0 after a fault's signal had told it to end, so its test may not have finished: \
+                    signal a process of another name, or use USR1 to tell it to finish"
                 ),
                 Doubt::Exit(code) => format!(
                     "a command of {name} went on after a fault's signal, and later exited with {code}, which may be a failure \
