@@ -262,3 +262,33 @@ with open('/run/lockstep/fault', 'w') as file: file.write(sys.argv[2] if sys.arg
         assert_eq!(listed(&scratch, "faults", "action").len(), usize::from(acts), "{script}");
     }
 }
+
+#[test]
+fn a_fault_that_is_held_up_or_unseen_until_the_verdict_is_owed() {
+    let (stall, freeze, kill) = ("disk = {member = 's', stall = true}", "freeze = 's'", "kill = 's'");
+    let (relaunch, signal) = ("relaunch = 's'", "signal = {member = 's', process = 'sh', signal = 'WINCH'}");
+    let (ahead, behind) = ("clock = {member = 's', ahead = '1h'}", "clock = {member = 's', behind = '1h'}");
+    let link = |latency| format!("link = {{from = 's', to = 'v', latency = '{latency}ms'}}");
+    let members = member("s", &["sh", "-c", "while sleep 1; do echo > /a; sync /a; done"])
+        + "zone = 'a'\n"
+        + &verdict_member("v", &["sleep", "20"])
+        + "zone = 'b'\n";
+    let scratch = Scratch::new();
+    for (faults, words) in [
+        (&[stall, relaunch][..], "had not started the command again"),
+        (&[stall, relaunch, "disk = {member = 's'}"], ""),
+        (&[freeze, relaunch], "had not started the command again"),
+        (&[freeze, signal], "never delivered"),
+        (&[freeze, signal, relaunch, "thaw = 's'"], ""),
+        (&[kill, ahead], "a member was down"),
+        (&[kill, ahead, behind, "restart = 's'"], "took back a step"),
+        (&[kill, ahead, "restart = 's'", behind, kill], ""),
+        (&[&link(5)], "its zones' latency"),
+        (&[&link(90), &link(5)], ""),
+    ] {
+        let faults = String::from_iter((1..).zip(faults).map(|(nth, it)| format!("{{at = '{}s', {it}}},", 3 * nth)));
+        let keys = "computing = 'free'\nlatency = '20ms'\nzones = {a = {b = '40ms'}}";
+        scratch.run(&format!("{keys}\nfault = [{faults}]\n{members}"), &[]).exits((!words.is_empty()).into());
+        assert!(scratch.report("episode")["reason"].to_string().contains(words), "{faults}");
+    }
+}

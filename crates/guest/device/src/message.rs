@@ -236,6 +236,13 @@ pub enum FromGuest<'a> {
     Stopped {
         at_ns: u64,
     },
+    /// The fault that it has just been told of is held up until this.
+    Awaits(Delay),
+    /// That has come.
+    Awaited {
+        delay: Delay,
+        at_ns: u64,
+    },
     /// The kernel has switched itself off: at the end of a shutdown, or to fence the member.
     WentOff {
         at_ns: u64,
@@ -377,6 +384,15 @@ pub enum FromGuest<'a> {
 pub enum Relayed<'a> {
     FromCaller(#[serde(borrow)] ToGuest<'a>),
     ToCaller(#[serde(borrow)] FromGuest<'a>),
+}
+
+/// What a fault waits for, if a freeze or the disk holds it up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delay {
+    /// The command starts again.
+    Launch,
+    /// The member is thawed, so that a signal is delivered.
+    Thaw,
 }
 
 /// What a program asks of a disk.

@@ -1,6 +1,6 @@
 //! The member's command. When it ends, so do the processes that it started, and the machine stays on.
 
-use super::{channel, console, outbox, power, service, shutdown, signal_faults};
+use super::{channel, console, delays, inbox, outbox, power, requests, service, shutdown, signal_faults};
 use crate::{
     entropy,
     prelude::*,
@@ -70,6 +70,7 @@ fn launch(run: u64) {
     let (stdin, its_writer) = power::boot().service.stdin_open.then(|| crate::io::pipe::pair(0).into()).unzip();
     signal_faults::forget();
     set_doubt(false);
+    delays::end(Delay::Launch);
     let on_exit = Box::new(move |code| {
         drop::<Option<Rc<_>>>(its_writer);
         if RUN.get() != run {
@@ -143,6 +144,9 @@ pub(super) fn crash(relaunch: bool) {
     channel::crash();
     process::kill_all();
     if relaunch {
+        if inbox::is_frozen() || requests::is_holding_any() {
+            delays::begin(Delay::Launch);
+        }
         sched::spawn(TaskKind::Service, move || {
             dying.into_iter().for_each(|process| process.wait_for_end());
             if RUN.get() == run && !shutdown::has_begun() {

@@ -9,7 +9,7 @@ use crate::{
     time,
     vfs::tree::{add_hard_link, add_stand_in, corrupt, durability},
 };
-use lockstep_device::{Delivery, FromGuest, Letter, ToGuest, decode, encode};
+use lockstep_device::{Delay, Delivery, FromGuest, Letter, ToGuest, decode, encode};
 use lockstep_platform::turn::{cluster_page, device, slot};
 
 struct Entry {
@@ -197,6 +197,9 @@ fn obey(message: ToGuest) {
             sched::end_slices();
             super::signal_faults::count_time();
             INBOX.is_frozen.set(is_frozen);
+            if !is_frozen {
+                super::delays::end(Delay::Thaw);
+            }
             crate::time::note_freeze();
             durability::set_frozen(is_frozen);
             crate::vfs::shared::settle_all();

@@ -5,6 +5,7 @@ mod command;
 mod console;
 mod copy;
 pub mod coverage;
+mod delays;
 mod draws;
 mod fault_lines;
 mod inbox;

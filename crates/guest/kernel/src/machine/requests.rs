@@ -188,6 +188,12 @@ pub(super) fn flushes() -> (u64, bool) {
     (REQUESTS.flushes.get(), clock::now() < REQUESTS.slow_until_ns.get())
 }
 
+/// Whether a task waits for a slow or a stalled disk.
+pub(super) fn is_holding_any() -> bool {
+    REQUESTS.waiting.borrow().values().any(|it| it.awaited != Awaited::Other && it.until_ns > clock::now() + QUICK_NS)
+        && REQUESTS.fault.get().is_some()
+}
+
 /// When the latest slow request ends, or ended.
 pub(super) fn last_slow_end_ns() -> u64 {
     REQUESTS.slow_until_ns.get()

@@ -4,7 +4,7 @@
 //! code, and a script or a wrapper may then pass the code on. Both take limited time, which does not run out while faults
 //! hold them up. If the signal does not ask for an end, a late end is in doubt unless a [`Reaction`] shows the shutdown.
 
-use super::{channel, inbox, outbox, reactions::Reaction, requests, service, shutdown};
+use super::{channel, delays, inbox, outbox, reactions::Reaction, requests, service, shutdown};
 use crate::{
     prelude::*,
     process::{self, Process, State, Status},
@@ -13,7 +13,7 @@ use crate::{
 };
 use linux_raw_sys::general::{SI_TKILL, SI_USER, SIGCONT, SIGINT, SIGKILL, SIGQUIT, SIGSTOP, SIGTERM};
 use lockstep_device::{
-    FromGuest,
+    Delay, FromGuest,
     service::{Doubt, News},
 };
 
@@ -103,6 +103,9 @@ pub(super) fn send(name: &str, signal: u32) {
     let mut targets = process::all();
     targets.retain(|process| process.is_alive() && process.is_named(name.as_bytes()));
     outbox::send(&FromGuest::Found(targets.first().map(drop).ok_or("no such process was running")));
+    if inbox::is_frozen() && !targets.is_empty() && !only_pauses(signal) && signal != SIGKILL {
+        delays::begin(Delay::Thaw);
+    }
     let mut info = Info::of_kernel(signal);
     info.code = SI_USER as i32;
     HITS.borrow_mut().retain(|hit| hit.process.strong_count() > 0);

@@ -134,6 +134,8 @@ impl Books {
             FromGuest::DiskUsed { at_ns, request, is_shared } => {
                 self.world.hear_disk_use(slot, request, is_shared, at_ns)
             }
+            FromGuest::Awaits(delay) => self.world.hear_delay(slot, delay),
+            FromGuest::Awaited { delay, at_ns } => self.world.hear_end_of_delay(slot, delay, at_ns),
             FromGuest::Stopped { at_ns } => self.world.hear_stopped(slot, false, at_ns),
             // An honest kernel says so once for each boot.
             FromGuest::WentOff { .. } if std::mem::replace(&mut member.is_going_off, true) => {}

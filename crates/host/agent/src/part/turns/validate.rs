@@ -58,6 +58,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     | FromGuest::FaultBegun { at_ns }
     | FromGuest::DiskUsed { at_ns, .. }
     | FromGuest::Stopped { at_ns }
+    | FromGuest::Awaited { at_ns, .. }
     | FromGuest::News { at_ns, .. }
     | FromGuest::Relay { at_ns, .. }
     | FromGuest::Exited { at_ns, .. }

@@ -59,6 +59,9 @@ impl World {
         let effect = match action {
             Action::Heal if ended.is_empty() => Effect::NothingToUndo("there was no partition"),
             Action::Remove(_) if ended.is_empty() => Effect::NothingToUndo("no such fault was added"),
+            Action::Link(link) if ended.is_empty() && self.is_hidden_by_zones(link) => {
+                Effect::Idle("no link is quicker than its zones' latency")
+            }
             _ => effect,
         };
         self.enter(fault, holder.filter(|_| by != Author::Draw).unwrap_or(by), effect);
@@ -80,6 +83,14 @@ impl World {
             total => return self.apply_to_member(slot?, &total, at_ns),
         }
         None
+    }
+
+    /// Whether all that it asks for is less than the episode's latency, where that of the zones lies beneath it.
+    fn is_hidden_by_zones(&self, link @ &Link { from, to, latency_ns, .. }: &Link) -> bool {
+        let episode = &self.plan.episode;
+        latency_ns < episode.latency_ns
+            && *link == Link::sound(from, to, latency_ns)
+            && episode.zones_latency_ns(from, to).is_some()
     }
 
     /// Gives the faults that it ends.
@@ -151,6 +162,13 @@ impl World {
             Action::Clock(ref clock) if clock.behind_ns > 0 && self.date_after(slot, clock, at_ns).1 == 0 => {
                 Effect::Idle(NO_EARLIER_DATE)
             }
+            Action::Clock(ref clock) if is_off && !by.asks() => match step_and_drift(clock) {
+                (0, None | Some(0)) => Effect::Acted,
+                (step_ns, None) if self.unseen_steps_ns(clock.member) == -i128::from(step_ns) => {
+                    Effect::Idle("it took back a step that the member had been off for")
+                }
+                _ => awaits(Need::Up),
+            },
             Action::Clock(_) => Effect::Acted,
             Action::Disk(_) | Action::Throttle(_) | Action::Add(_) | Action::Remove(_) => {
                 self.effect_of_condition(action, by)

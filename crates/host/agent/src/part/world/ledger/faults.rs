@@ -1,7 +1,7 @@
 //! An entry for each fault that has come due, which only evidence meets.
 
 use super::{super::life::Author, Need, Waiver, World, cause_of, debt};
-use lockstep_device::{DiskRequest, NEVER, service::Doubt};
+use lockstep_device::{Delay, DiskRequest, NEVER, service::Doubt};
 use lockstep_episode::{Action, Fault, Shutdown, Signal, units::format_duration};
 use lockstep_record::{
     Cause, UnmetNeed,
@@ -111,6 +111,10 @@ impl Ledger {
         super::super::possible::are_valid(self.entries.iter().map(|entry| &entry.fault), members)
     }
 
+    fn open_entry(&mut self, member: u16) -> Option<&mut Entry> {
+        self.entries.last_mut().filter(|it| self.is_last_open && it.fault.action.member() == Some(member))
+    }
+
     pub fn heap_bytes(&self) -> usize {
         (self.entries.capacity() + self.drops.len()) * 2 * size_of::<Entry>()
     }
@@ -190,11 +194,7 @@ impl World {
     /// A member's kernel says what the fault that is being carried out has found.
     pub fn hear_found(&mut self, slot: usize, found: Result<(), &str>) {
         let of_format = self.waiver_of_format();
-        let (Ledger { entries, is_last_open, .. }, member) = (&mut self.ledger, self.members[slot].record.index);
-        let Some(entry) = entries.last_mut().filter(|it| *is_last_open && it.fault.action.member() == Some(member))
-        else {
-            return;
-        };
+        let Some(entry) = self.ledger.open_entry(self.members[slot].record.index) else { return };
         let fault = entry.fault.clone();
         match (found, &fault.action) {
             (Ok(()), _) => entry.meet(|need| need == Need::Answer, fault.at_ns),
@@ -212,6 +212,26 @@ impl World {
                 }
                 self.note_idle(&fault, why);
             }
+        }
+    }
+
+    pub fn hear_delay(&mut self, slot: usize, delay: Delay) {
+        let (member, of_format) = (&self.members[slot], self.waiver_of_format());
+        if let Some(entry) = self.ledger.open_entry(member.record.index).filter(|it| it.ended_ns.is_some()) {
+            (entry.needs, entry.ended_ns) = (vec![(Need::End(delay), None)], None);
+            entry.waiver = entry.waiver.or(of_format);
+            if delay == Delay::Launch && member.frozen {
+                entry.waive_if_asked();
+            }
+        }
+    }
+
+    pub fn hear_end_of_delay(&mut self, slot: usize, delay: Delay, at_ns: u64) {
+        let is_its =
+            |it: &&mut Entry| it.is_of(self.members[slot].record.index) && it.needs == [(Need::End(delay), None)];
+        for entry in self.ledger.entries.iter_mut().filter(is_its) {
+            entry.meet(|_| true, at_ns);
+            entry.ended_ns = Some(at_ns);
         }
     }
 
@@ -322,6 +342,15 @@ impl World {
                 self.collect_uptime(index, now_ns);
             }
         }
+    }
+
+    /// How far faults have stepped a member's date since it was last up.
+    pub(in super::super) fn unseen_steps_ns(&self, member: u16) -> i128 {
+        let step_ns = |entry: &Entry| match &entry.fault.action {
+            Action::Clock(clock) => i128::from(clock.ahead_ns) - i128::from(clock.behind_ns),
+            _ => 0,
+        };
+        self.ledger.entries.iter().filter(|it| it.is_of(member) && it.is_untouched()).map(step_ns).sum()
     }
 
     fn collect_uptime(&mut self, index: usize, now_ns: u64) {

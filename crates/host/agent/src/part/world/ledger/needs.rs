@@ -1,6 +1,6 @@
 //! The evidence that a fault may wait for.
 
-use lockstep_device::DiskRequest;
+use lockstep_device::{Delay, DiskRequest};
 use lockstep_episode::{Action, Disk};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ pub enum Need {
     Request(DiskKey),
     /// The members that it names have been up together while it is in force.
     Up,
+    /// What its member's kernel said that it waits for has come.
+    End(Delay),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +75,7 @@ impl Need {
         match self {
             Self::Request(key) => lockstep_api::word(key),
             Self::Packet => lockstep_record::UnmetNeed::PACKET.to_owned(),
+            Self::End(delay) => format!("{delay:?}").to_lowercase(),
             other => format!("{other:?}").to_lowercase(),
         }
     }
@@ -84,6 +87,10 @@ impl Need {
             Self::Start => "did nothing, since a member had yet to start: move it later".to_owned(),
             Self::Up => "did nothing, since a member was down for as long as it lasted: check its time".to_owned(),
             Self::Packet => "did nothing, since no packet of that port crossed it: check the `port`".to_owned(),
+            Self::End(Delay::Launch) => {
+                "had not started the command again, since a freeze or the disk held it up: end that sooner".to_owned()
+            }
+            Self::End(Delay::Thaw) => "was never delivered, since the member stayed frozen: thaw it".to_owned(),
             Self::Stop | Self::PowerOff => {
                 format!("had not ended its {} by the verdict: lower its `grace`, make the run longer", action.name())
             }
