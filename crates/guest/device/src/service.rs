@@ -117,8 +117,10 @@ pub enum News {
         id: u32,
         code: Option<i32>,
     },
-    /// Its command is ending before its health checks have decided, with processes left behind, or after a fault's signal.
+    /// Its command is ending before its health checks have decided, with a server left behind, or after a fault's signal.
     NoJob,
+    /// Its command is ending, and another member has been in touch with it, perhaps to ask for that.
+    Reached,
     /// This has begun to hold, or has ended. Only its own part hears of it.
     Doubt(Doubt, bool),
     /// A writer's failure has cut a line after these bytes, on its way from the first end of a connection to the second.

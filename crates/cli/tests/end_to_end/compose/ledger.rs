@@ -420,3 +420,35 @@ fn a_server_that_its_health_check_ends_is_no_job() {
     let db = service("trap 'exit 0' TERM; touch /ok; sleep 3; rm /ok; while :; do sleep 5; done", check);
     project(json!({"db": db, "job": service("true", json!({}))}), &[]).ends("", "incomplete", "db was no job");
 }
+
+#[test]
+fn a_job_excuses_a_servers_early_end_only_if_it_may_have_asked_for_that() {
+    let port = json!({"expose": [80], "volumes": ["v:/v"]});
+    let after = json!({"expose": [80], "depends_on": {"job": {"condition": "service_completed_successfully"}}});
+    for (job, db, outcome) in [
+        ("true", service("sleep 5", after), "incomplete"),
+        ("touch /v/x; sleep 5; nc db 80 || true", service("true", port.clone()), "incomplete"),
+        ("sleep 5; nc db 80", service("nc -l -p 80", port.clone()), "pass"),
+        ("sleep 5; touch /v/stop", service("until [ -e /v/stop ]; do sleep 1; done", port), "pass"),
+    ] {
+        let (job, words) =
+            (service(job, json!({"volumes": ["v:/v"]})), if outcome == "pass" { "" } else { "db was no job" });
+        project(json!({"db": db, "job": job}), &[]).ends("duration = '1m'", outcome, words);
+    }
+}
+
+#[test]
+fn a_job_may_leave_a_helper_behind_but_no_server() {
+    let jobs = [
+        "while sleep 1; do :; done & sleep 5",
+        "(sleep 60; kill $$) & sleep 0.1; kill $!",
+        "(trap 'sleep 9' TERM; nc -l -p 80 & wait) & sleep 2; kill $!",
+        "echo last | (sleep 1; cat) &",
+    ];
+    let services = (0..).zip(jobs).map(|(nth, script)| (format!("job{nth}"), service(script, json!({}))));
+    project(services.collect(), &[]).ends("", "pass", "");
+    for script in ["nc -l -p 80 & sleep 5", "setsid sleep 1d & sleep 5"] {
+        let services = json!({"db": service(script, json!({})), "job": service("true", json!({}))});
+        project(services, &[]).ends("", "incomplete", "db was no job");
+    }
+}

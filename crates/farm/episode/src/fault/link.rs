@@ -84,7 +84,7 @@ pub fn draw(mut draw: Draw) -> Action {
 }
 
 impl Link {
-    fn sound(from: u16, to: u16, latency_ns: u64) -> Self {
+    pub fn sound(from: u16, to: u16, latency_ns: u64) -> Self {
         Self { from, to, latency_ns, loss: 0.0, jitter_ns: 0, duplicate: 0.0, bits_per_second: None }
     }
 

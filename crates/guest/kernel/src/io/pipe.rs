@@ -472,6 +472,10 @@ pub fn is_one(end: &OpenFile) -> bool {
     of(end).is_some()
 }
 
+pub fn is_programs(end: &OpenFile) -> bool {
+    of(end).is_some_and(|pipe| pipe.maker.get() != 0)
+}
+
 pub fn are_joined(one: &OpenFile, other: &OpenFile) -> bool {
     of(one).zip(of(other)).is_some_and(|(one, other)| Rc::ptr_eq(&one, &other))
 }

@@ -1,6 +1,6 @@
 //! The member's command. When it ends, so do the processes that it started, and the machine stays on.
 
-use super::{channel, console, delays, inbox, outbox, power, requests, service, shutdown, signal_faults};
+use super::{channel, console, delays, inbox, jobs, outbox, power, requests, service, shutdown, signal_faults};
 use crate::{
     entropy,
     prelude::*,
@@ -9,7 +9,7 @@ use crate::{
 };
 use linux_raw_sys::general::{SIGKILL, SIGTERM};
 use lockstep_device::{
-    FromGuest, Stream,
+    Delay, FromGuest, Stream,
     service::{Doubt, News},
 };
 
@@ -71,6 +71,9 @@ fn launch(run: u64) {
     signal_faults::forget();
     set_doubt(false);
     delays::end(Delay::Launch);
+    if power::boot().service.sends_news {
+        jobs::begin();
+    }
     let on_exit = Box::new(move |code| {
         drop::<Option<Rc<_>>>(its_writer);
         if RUN.get() != run {
@@ -81,13 +84,7 @@ fn launch(run: u64) {
         crate::vfs::shared::settle_all();
         let is_as_asked = shutdown::has_begun() && [0, 128 + SIGTERM as i32].contains(&code);
         if !is_as_asked {
-            let is_left =
-                |process: &Rc<process::Process>| process.launch.id() == FIRST_PROCESS.get() && process.is_alive();
-            if power::boot().service.sends_news
-                && (service::awaits_health() || signal_faults::have_hit() || process::all().iter().any(is_left))
-            {
-                service::tell(News::NoJob);
-            }
+            jobs::end(FIRST_PROCESS.get());
             set_doubt(code == 0 && signal_faults::may_have_cut_short(FIRST_PROCESS.get()));
             outbox::send_in_flight(&FromGuest::Exited {
                 code,

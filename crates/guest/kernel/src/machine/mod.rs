@@ -11,6 +11,7 @@ mod fault_lines;
 mod inbox;
 mod init;
 mod jitter;
+mod jobs;
 mod outbox;
 mod power;
 mod reactions;
@@ -26,6 +27,7 @@ pub use draws::draw;
 pub use fault_lines::FaultLines;
 pub use inbox::is_frozen;
 pub use init::{heir_of_init, init_requests, signal_init};
+pub use jobs::{note_input, note_shared_change, note_signal};
 pub use outbox::{
     astray, base_opened, base_seen, base_used, missing_file, not_replayable, notice, panicked, relay, report_buffers,
     scanned, send_core, send_packet, trace, unsupported,

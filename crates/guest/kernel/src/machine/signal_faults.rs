@@ -65,7 +65,7 @@ impl End {
     fn new(process: &Process, code: i32, is_doubtful: bool) -> Self {
         let ancestors = core::iter::successors(process.parent(), |child| child.parent());
         let ancestors = ancestors.map(|ancestor| Rc::downgrade(&ancestor)).collect();
-        Self { code, launch: process.launch, at_ns: clock::now(), is_doubtful, ancestors, left_ns: PASSED_ON_NS }
+        Self { code, launch: process.launch.id(), at_ns: clock::now(), is_doubtful, ancestors, left_ns: PASSED_ON_NS }
     }
 }
 
@@ -103,9 +103,6 @@ pub(super) fn send(name: &str, signal: u32) {
     let mut targets = process::all();
     targets.retain(|process| process.is_alive() && process.is_named(name.as_bytes()));
     outbox::send(&FromGuest::Found(targets.first().map(drop).ok_or("no such process was running")));
-    if inbox::is_frozen() && !targets.is_empty() && !only_pauses(signal) && signal != SIGKILL {
-        delays::begin(Delay::Thaw);
-    }
     let mut info = Info::of_kernel(signal);
     info.code = SI_USER as i32;
     HITS.borrow_mut().retain(|hit| hit.process.strong_count() > 0);
@@ -133,6 +130,9 @@ pub(super) fn send(name: &str, signal: u32) {
             hits.retain_mut(|hit| !is_same(hit));
             hits.extend(earlier);
         }
+    }
+    if inbox::is_frozen() && !only_pauses(signal) && targets.iter().any(|process| process.is_alive()) {
+        delays::begin(Delay::Thaw);
     }
     HAVE_HIT.update(|before| before || HITS.borrow().iter().any(|hit| !only_pauses(hit.signal)));
 }
@@ -203,6 +203,7 @@ pub(super) fn forget() {
 pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     count_time();
     note_going_on(process);
+    super::jobs::note_end(process);
     let code = status.shell_code();
     if code == 0
         && HITS.borrow().iter().any(|hit| core::ptr::eq(hit.process.as_ptr(), process) && hit.asks_for_an_end())

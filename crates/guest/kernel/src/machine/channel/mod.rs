@@ -1,6 +1,6 @@
 //! Byte streams for outside callers, and for other members. Tasks pump each to and from ordinary files: pipes, a socket or result files.
 
-mod daemons;
+pub(super) mod daemons;
 mod exchanges;
 mod exec;
 mod files;

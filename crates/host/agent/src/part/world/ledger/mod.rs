@@ -81,13 +81,12 @@ impl World {
     }
 
     /// A run in which nothing gives a verdict owes an assertion. Jobs give one by getting to their ends, and servers by
-    /// lasting for a `duration` of the user's own.
+    /// lasting for a `duration` of the user's own, or until a job ends them.
     pub(super) fn debt_of_a_check(&self) -> Option<Claim> {
         let (episode, mut members) = (&self.plan.episode, 0..self.lives.len() as u16);
         let server = members.clone().find(|member| !self.has_done_a_job(*member))?;
-        let has_lasted = !self.services.has_ended_early
-            || members.any(|member| self.has_done_a_job(member))
-            || self.waiver_of_format().is_some();
+        let dead = members.find(|member| !self.has_done_a_job(*member) && !self.may_have_been_dismissed(*member));
+        let has_lasted = !self.services.has_ended_early || dead.is_none() || self.waiver_of_format().is_some();
         if episode.members.iter().any(|it| it.verdict) || self.has_tests() || !episode.default_duration && has_lasted {
             return None;
         }
@@ -96,7 +95,7 @@ impl World {
             true => format!(
                 "nothing gave a verdict before every service had exited, and {} was no job that got to its own end: \
                 {checks}, or keep a server in the foreground and set `duration`",
-                self.plan.names[usize::from(server)]
+                self.plan.names[usize::from(dead.unwrap_or(server))]
             ),
             false => format!(
                 "nothing gave a verdict before the default `duration` was over: \
