@@ -107,3 +107,15 @@ on_db 'su nobody -s /bin/sh -c "(sleep 8; echo last) &"'"#;
     scratch.run(&episode(&["sh", "-c", driver]), &[]).ok();
     assert_eq!(scratch.stdout("episode", "driver"), "0\n0\nlast\n0\n");
 }
+
+#[test]
+fn a_filter_goes_with_a_daemon_only_once_it_has_passed_on_what_others_wrote() {
+    let driver = r#"on_db() { /run/lockstep/exec db bash -c "$1"; echo $?; }
+on_db 'exec > >(sort); setsid sleep 1d & echo mine'
+on_db 'exec > >(cat | grep mine); setsid sleep 1d & /bin/echo mine'
+on_db 'exec > >(cat | tee /log); setsid sleep 1d & echo mine'
+on_db 'setsid sh -c "/bin/echo its; sleep 1d" | sort &'"#;
+    let scratch = Scratch::new();
+    scratch.run(&format!("computing = 'free'\n{}", episode(&["sh", "-c", driver])), &[]).ok();
+    assert_eq!(scratch.stdout("episode", "driver"), "255\n255\nmine\n0\n0\n");
+}

@@ -12,6 +12,7 @@ pub mod pty;
 mod read_write;
 mod sigio;
 mod splice;
+pub mod writers;
 
 pub use aio::reserved_events as reserved_aio_events;
 pub use sigio::Notifier;

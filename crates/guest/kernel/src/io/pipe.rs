@@ -1,6 +1,9 @@
 //! Pipes and FIFOs.
 
-use super::cuts::LastWrite;
+use super::{
+    cuts::LastWrite,
+    writers::{self, Writers},
+};
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
@@ -42,6 +45,7 @@ pub struct Pipe {
     last_write: LastWrite,
     /// The process that made it can learn how its child ended, and so answers for what it does with a cut line.
     maker: Cell<u32>,
+    authors: Writers,
 }
 
 /// Those who wait for a splice to let go of any pipe, which is rare.
@@ -85,7 +89,7 @@ impl Side {
 
 impl Default for Pipe {
     fn default() -> Self {
-        let (bytes, pages, buffered, user, readers, writers, queue, never_signals, last_write, maker) =
+        let (bytes, pages, buffered, user, readers, writers, queue, never_signals, last_write, maker, authors) =
             Default::default();
         let (capacity, inode) = (Cell::new(DEFAULT_CAPACITY), new_inode_number());
         Self {
@@ -101,6 +105,7 @@ impl Default for Pipe {
             never_signals,
             last_write,
             maker,
+            authors,
         }
     }
 }
@@ -230,6 +235,7 @@ impl Pipe {
     /// Adds bytes, and the new pages that they take.
     fn push(&self, bytes: &[u8], pages: impl IntoIterator<Item = Page>) {
         self.last_write.note_write(bytes);
+        self.authors.note(bytes.len());
         self.bytes.borrow_mut().extend(bytes);
         self.pages.borrow_mut().extend(pages);
         self.buffered.set(self.len().next_multiple_of(PAGE));
@@ -474,6 +480,10 @@ pub fn is_one(end: &OpenFile) -> bool {
 
 pub fn is_programs(end: &OpenFile) -> bool {
     of(end).is_some_and(|pipe| pipe.maker.get() != 0)
+}
+
+pub fn latest_writes(end: &OpenFile) -> Vec<writers::Write> {
+    of(end).map(|pipe| pipe.authors.latest()).unwrap_or_default()
 }
 
 pub fn are_joined(one: &OpenFile, other: &OpenFile) -> bool {

@@ -2,7 +2,7 @@
 
 use crate::{
     file::OpenFile,
-    io::pipe,
+    io::{pipe, writers},
     net,
     prelude::*,
     process::{self, Process},
@@ -20,9 +20,22 @@ pub(super) fn alone_hold(outputs: &[Rc<OpenFile>]) -> bool {
         signed.iter().any(|daemon| it.is_or_descends_from(daemon) || daemon.is_or_descends_from(it))
     };
     others.retain(|it| !is_related(it));
-    let mut writers = signed.clone();
-    while let Some(writer) = writers.pop() {
-        writers.extend(others.extract_if(.., |it| file(it, 0).is_some_and(|input| feeds(writer, &input))));
+    let is_daemons = |pid| process::find(pid).is_some_and(|it| is_related(&&it));
+    let is_workers =
+        |pid| process::find(pid).is_some_and(|it| signed.iter().any(|daemon| it.is_or_descends_from(daemon)));
+    // Each with the last of its writes that passed on what no daemon wrote.
+    let mut writers = Vec::from_iter(signed.iter().map(|daemon| (*daemon, None)));
+    while let Some((writer, passed_on)) = writers.pop() {
+        for filter in others.extract_if(.., |it| file(it, 0).is_some_and(|input| feeds(writer, &input))) {
+            let strangers =
+                writes(filter, 0).filter(|it| !is_by(it, writer) && !is_daemons(it.pid) && !is_workers(it.parent_pid));
+            let owed = strangers.map(|write| write.number).chain(passed_on).max();
+            let flush = last_flush(filter);
+            if owed > flush && file(filter, 1).is_some_and(|output| pipe::is_one(&output)) {
+                return false;
+            }
+            writers.push((filter, owed.and(flush)));
+        }
     }
     // `sleep` has nothing to print, and one whose standard output is a file prints there.
     let is_mute = |holder: &Process| {
@@ -42,6 +55,20 @@ pub fn shows_sign(process: &Process) -> bool {
 /// Whether its input is a pipe that a program has made.
 pub fn is_filter(process: &Process) -> bool {
     file(process, 0).is_some_and(|input| pipe::is_programs(&input))
+}
+
+fn writes(process: &Process, number: i32) -> impl Iterator<Item = writers::Write> {
+    file(process, number).into_iter().flat_map(|end| pipe::latest_writes(&end))
+}
+
+fn is_by(write: &writers::Write, process: &Process) -> bool {
+    [write.pid, write.parent_pid].contains(&process.pid)
+}
+
+/// Its last write, unless that was of a full buffer, after which it may hold more.
+fn last_flush(filter: &Process) -> Option<u64> {
+    let last = writes(filter, 1).filter(|write| is_by(write, filter)).max_by_key(|write| write.number)?;
+    (!last.bytes.is_multiple_of(1024)).then_some(last.number)
 }
 
 /// Its own input does not count, which its siblings may have too.
