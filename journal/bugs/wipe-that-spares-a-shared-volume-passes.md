@@ -8,4 +8,4 @@
 
 **Test.** `compose::ledger::a_member_that_is_off_shows_its_shared_volume_and_a_wipe_that_spares_that_is_owed`.
 
-**Cost.** A service that shares only its logs needs `optional = true` on a `wipe`.
+**Cost.** A service that shares only its logs needed `optional = true` on a `wipe`, until [the rule was narrowed](wipe-of-a-service-that-shares-its-log-is-owed.md).

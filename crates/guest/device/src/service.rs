@@ -121,6 +121,8 @@ pub enum News {
     NoJob,
     /// Its command is ending, and another member has been in touch with it, perhaps to ask for that.
     Reached,
+    /// A program has found what the member had left on a shared volume before a `wipe`. Only its own part hears of it.
+    Unwiped,
     /// This has begun to hold, or has ended. Only its own part hears of it.
     Doubt(Doubt, bool),
     /// A writer's failure has cut a line after these bytes, on its way from the first end of a connection to the second.

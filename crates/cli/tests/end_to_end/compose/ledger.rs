@@ -452,3 +452,15 @@ fn a_job_may_leave_a_helper_behind_but_no_server() {
         project(services, &[]).ends("", "incomplete", "db was no job");
     }
 }
+
+#[test]
+fn a_wipe_is_owed_only_if_its_member_finds_again_what_it_had_shared() {
+    for (script, outcome, words) in [
+        ("mkdir -p /v/logs; echo up >> /v/logs/db; echo 1 > /v/ready; cat /v/ready", "pass", ""),
+        ("echo 1 >> /v/rows; cat /v/rows", "incomplete", "what was written to a shared volume"),
+        ("[ -e /v/done ] || touch /v/done", "incomplete", "what was written to a shared volume"),
+        ("echo /v/*; echo > /v/x", "incomplete", "what was written to a shared volume"),
+    ] {
+        sharing(&format!("touch /own; {script}")).ends(&after_5s("wipe = 'db'"), outcome, words);
+    }
+}

@@ -69,7 +69,7 @@ pub(super) fn switch_off(lose_unsynced: Option<bool>) {
 }
 
 pub(super) fn wipe() {
-    if vfs::shared::has_changed_any() {
+    if vfs::shared::wiping::wipe() {
         outbox::send(&FromGuest::Found(Err("changes to a shared volume")));
     }
     fs::wipe();

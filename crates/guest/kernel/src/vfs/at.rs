@@ -4,7 +4,7 @@ use super::{
     Path,
     anchor::location_of,
     context::Context,
-    shared::Guarded,
+    shared::{Guarded, wiping},
     walk::{Last, Walk},
 };
 use crate::prelude::*;
@@ -31,6 +31,7 @@ pub fn find_with(walk: &mut Walk, fd: i32, path: &[u8], flags: u32) -> Result<Pa
         return anchor(fd);
     }
     walk.resolve(&start(walk, fd, path)?, path, flags & AT_SYMLINK_NOFOLLOW == 0)
+        .inspect(|found| wiping::note_found(found.inode()))
 }
 
 pub fn find(fd: i32, path: &[u8], flags: u32) -> Result<Path> {

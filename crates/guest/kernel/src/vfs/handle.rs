@@ -153,6 +153,7 @@ impl Handle {
         if path.dentry.is_nameless() {
             return Err(Errno::ENOENT);
         }
+        shared::wiping::note_read(self.inode());
         let begun = self.listing.take().filter(|_| self.position.get() != 0);
         let mut listing = begun.map_or_else(|| Listing::new(&path.dentry).map(Box::new), Ok)?;
         let offered = listing.offer(&path.dentry, &self.position, take);
@@ -190,9 +191,11 @@ impl Handle {
             self.position.set(start + written as u64);
         }
         if self.inode().volume.is_shared() && open.has_flag(O_DSYNC) {
-            shared::note_durable_write();
+            shared::note_durable_write(self.inode());
         } else if self.inode().volume.is_shared() {
             shared::note_write(self.inode());
+        } else if self.inode().volume.is_disk() {
+            shared::wiping::note_change_of_disk();
         }
         note_modified(path);
         super::follow::note_written(self.inode(), start..start + written as u64);

@@ -126,6 +126,8 @@ impl Replica {
         };
         self.unsent.borrow_mut().in_order.extend([change].into_iter().chain(locks));
         super::unflushed::note_name();
+        let changed = names.iter().flat_map(|(last, inode)| [last.folder.inode()].into_iter().chain(*inode));
+        changed.for_each(super::wiping::note_change);
         Some(())
     }
 

@@ -12,13 +12,14 @@ mod mapped;
 mod mirror;
 mod unflushed;
 mod uses;
+pub mod wiping;
 
 pub use changes::{note_attributes, note_cut, note_entry, note_event, note_locks, note_names, note_written};
 pub use filling::offer;
 pub use guard::Guarded;
 pub use lease::{hear, settle_all};
 pub use mapped::{allow_stores, prepare_link, prepare_move};
-pub use unflushed::{has_changed_any, note_durable_write, note_flush, note_write, take_unflushed};
+pub use unflushed::{note_durable_write, note_flush, note_write, take_unflushed};
 pub use uses::{Uses, note_uses};
 
 use super::{

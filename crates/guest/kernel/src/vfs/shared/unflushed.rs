@@ -17,16 +17,6 @@ type Files = BTreeMap<usize, (Weak<Inode>, u64)>;
 static FILES: Global<RefCell<Files>> = Global::new(RefCell::new(BTreeMap::new()));
 /// When the latest change of a name would be.
 static NAMES_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
-static HAS_CHANGED_ANY: Global<Cell<bool>> = Global::new(Cell::new(false));
-
-/// Whether its programs have ever made a change there, which a `wipe` would spare.
-pub fn has_changed_any() -> bool {
-    HAS_CHANGED_ANY.get()
-}
-
-fn note_change() {
-    HAS_CHANGED_ANY.update(|before| before || crate::process::try_current().is_some());
-}
 
 fn is_at_risk((inode, durable_ns): &(Weak<Inode>, u64)) -> bool {
     disk_clock::now_ns() < *durable_ns && inode.upgrade().is_some_and(|inode| inode.attributes().links > 0)
@@ -42,13 +32,13 @@ pub(super) fn note_mapping(inode: &Rc<Inode>) {
 }
 
 /// A write that leaves nothing at risk by itself.
-pub fn note_durable_write() {
+pub fn note_durable_write(inode: &Rc<Inode>) {
     machine::note_shared_use(DiskRequest::Change);
-    note_change();
+    super::wiping::note_change(inode);
 }
 
 fn note_risk(inode: &Rc<Inode>, durable_ns: u64) {
-    note_durable_write();
+    note_durable_write(inode);
     let (files, entry) = (&mut *FILES.borrow_mut(), (Rc::downgrade(inode), durable_ns));
     if files.insert(Rc::as_ptr(inode).addr(), entry).is_none() && files.len().is_power_of_two() {
         files.retain(|_, file| is_at_risk(file));
@@ -62,7 +52,6 @@ pub(super) fn note_use(inode: &Inode) {
 }
 
 pub(super) fn note_name() {
-    note_change();
     NAMES_NS.set(disk_clock::now_ns() + durability::NAMES_EXPIRE_NS);
 }
 

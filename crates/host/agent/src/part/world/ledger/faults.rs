@@ -31,6 +31,8 @@ pub struct Ledger {
     /// The last is of the fault that is being carried out, to which its member's kernel may yet answer.
     is_last_open: bool,
     drops: BTreeSet<Evidence>,
+    /// By member, a `wipe` that is owed after all if that finds what was spared.
+    wipes: BTreeMap<u16, Entry>,
     /// By member: from when each has held, and until when.
     pub(super) doubts: BTreeMap<(u16, Doubt), [u64; 2]>,
 }
@@ -108,7 +110,10 @@ impl Effect {
 
 impl Ledger {
     pub fn is_possible(&self, members: usize) -> bool {
-        super::super::possible::are_valid(self.entries.iter().map(|entry| &entry.fault), members)
+        super::super::possible::are_valid(
+            self.entries.iter().chain(self.wipes.values()).map(|entry| &entry.fault),
+            members,
+        )
     }
 
     fn open_entry(&mut self, member: u16) -> Option<&mut Entry> {
@@ -155,6 +160,11 @@ impl World {
         }
         if matches!(effect, Effect::Moot(_)) {
             entry.waive_if_asked();
+        }
+        if let (Action::Wipe(_), Some(member), None, None) = (action, action.member(), entry.waiver, &entry.miss)
+            && self.ledger.wipes.get(&member).is_none_or(|earlier| earlier.by <= by)
+        {
+            self.ledger.wipes.insert(member, entry.clone());
         }
         self.forget_what_is_settled(*at_ns);
         self.ledger.entries.push(entry);
@@ -212,6 +222,15 @@ impl World {
                 }
                 self.note_idle(&fault, why);
             }
+        }
+    }
+
+    pub(in super::super) fn hear_unwiped(&mut self, slot: usize, at_ns: u64) {
+        if self.verdict_ns().is_none_or(|verdict_ns| at_ns <= verdict_ns)
+            && let Some(mut entry) = self.ledger.wipes.remove(&self.members[slot].record.index)
+        {
+            entry.spare("what was written to");
+            self.ledger.entries.insert(0, entry);
         }
     }
 

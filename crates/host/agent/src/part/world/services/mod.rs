@@ -73,6 +73,9 @@ impl World {
         if let News::Doubt(doubt, holds) = news {
             self.hear_doubt(slot, doubt, holds, at_ns);
             return Vec::new();
+        } else if news == News::Unwiped {
+            self.hear_unwiped(slot, at_ns);
+            return Vec::new();
         } else if !self.services.are_used()
             && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_) | News::Cut { .. })
         {
