@@ -1,6 +1,9 @@
 //! The episodes of one batch share their run up to their first difference or fault, without asking.
 
-use crate::support::{Farm, Scratch};
+use crate::support::{
+    Farm, Scratch,
+    members::{judge, member},
+};
 use itertools::Itertools;
 
 /// The server draws at 0, 10, 20 and 30 s. The driver starts at 5 s, and draws once.
@@ -106,4 +109,15 @@ fn a_trunk_that_grew_from_another_episode_has_branches_that_run_alone_alike() {
     let elsewhere = Scratch::new();
     elsewhere.lockstep(&["run", farm.path("out/second.b/branch.toml").to_str().unwrap()]).exits(1);
     assert_eq!(["server", "driver"].map(|member| elsewhere.stdout("second.b", member)), drawn);
+}
+
+#[test]
+fn each_episode_is_judged_by_its_own_late_members_start() {
+    let scratch = Scratch::new();
+    for (name, start_s) in [("early", 20), ("never", 200)] {
+        let joiner = member("joiner", &["sleep", "1d"]) + &format!("start = '{start_s}s'\n");
+        scratch.write(&format!("{name}.toml"), format!("fork_at = '10s'\n{}{joiner}", judge(100)));
+    }
+    scratch.lockstep(&["run", "early.toml", "never.toml"]).exits(1);
+    assert_eq!(["early", "never"].map(|name| scratch.report(name)["outcome"].clone()), ["pass", "incomplete"]);
 }

@@ -48,6 +48,7 @@ impl World {
         for slot in copy.late_slots(now_ns) {
             let index = copy.members[slot].record.index;
             copy.members[slot] = Member::new(index, &episode.members[usize::from(index)]);
+            copy.lives[usize::from(index)].go_on_as(&episode.members[usize::from(index)]);
         }
         copy.lineage.go_on_as(&episode);
         copy.faults = episode.faults.iter().filter(|fault| fault.at_ns > now_ns).cloned().collect();

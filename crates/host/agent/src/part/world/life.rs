@@ -150,6 +150,11 @@ impl Life {
         }
     }
 
+    /// One that has yet to start becomes that of another episode's member.
+    pub fn go_on_as(&mut self, member: &Member) {
+        *self = Self { has_met_draw: self.has_met_draw, ..Self::new(member) };
+    }
+
     /// Gives the stops that have ended.
     pub fn step(&mut self, event: Event, now_ns: u64) -> Vec<Stop> {
         match event {
