@@ -464,3 +464,23 @@ fn a_wipe_is_owed_only_if_its_member_finds_again_what_it_had_shared() {
         sharing(&format!("touch /own; {script}")).ends(&after_5s("wipe = 'db'"), outcome, words);
     }
 }
+
+#[test]
+fn no_policy_starts_a_service_in_its_shutdown() {
+    let script = "echo up; (trap 'sleep 5; exit' TERM; sleep 1d & wait) & trap 'exit 1' TERM; wait";
+    let services = json!({"db": setting_up(script, json!({"restart": "always"})), "w": service("sleep 1d", json!({}))});
+    let scratch = project(services, &[]);
+    scratch.ends(&(after_5s("shutdown = 'db'") + "\nservice.db.may_crash = true"), "pass", "");
+    assert_eq!(scratch.stdout("e", "db"), "up\n");
+}
+
+#[test]
+fn a_service_that_a_signal_ends_excuses_its_clients_until_a_quiet_spell_starts_it() {
+    let term = after_5s("signal = {member = 'db', process = 'sh', signal = 'TERM'}");
+    let db = |stop_s: u8| setting_up(&format!("httpd; trap 'sleep {stop_s}; exit 0' TERM; sleep 1d & wait"), json!({}));
+    let app = service("while echo | nc db 80; do sleep 5; done; exit 1", json!({"restart": "on-failure"}));
+    project(json!({"db": db(0), "app": app}), &[]).ends(&term.replace("99s", "5m"), "pass", "");
+    let services = json!({"db": db(99), "w": service("sleep 1d", with_tests("t", json!({})))});
+    project(services, &[(DRIVER, "sleep 60"), ("t/main/eventually_x", "sleep 30; echo | nc db 80")])
+        .ends(&term, "pass", "");
+}

@@ -49,7 +49,7 @@ impl World {
             None => self.effect_of_condition(action, by),
         };
         let holder = member.filter(|_| action.stops_or_starts()).and_then(|member| self.life(member).holder(action));
-        self.note_fault_time(at_ns);
+        self.note_fault(action, at_ns);
         if self.plan.part == 0 {
             let text = action.to_line(&self.plan.names);
             self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });

@@ -1,10 +1,10 @@
 //! Quiet spells, in which every fault is undone and planned ones are left out.
 
 use super::{
-    super::life::{Author, Command},
+    super::life::{Author, Command, Life},
     World,
 };
-use lockstep_episode::{Action, Fault};
+use lockstep_episode::{Action, Fault, Signal};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -12,20 +12,42 @@ pub struct Quiet {
     until_ns: u64,
     /// The faults in force have yet to be undone.
     pub is_new: bool,
+    /// The members that had been signalled as it began, and had not ended.
+    ending: Vec<u16>,
 }
 
 impl Quiet {
     pub fn extend_to(&mut self, until_ns: u64) {
         (self.until_ns, self.is_new) = (self.until_ns.max(until_ns), true);
     }
+
+    /// The end that a later signal brings is not a spell's to undo.
+    pub fn note_fault(&mut self, action: &Action) {
+        if matches!(action, Action::Signal(it) if it.signal != Signal::CONT) {
+            self.ending.retain(|member| action.member() != Some(*member));
+        }
+    }
 }
 
 impl World {
-    /// What the caller must apply, if a quiet spell has just begun.
+    /// The members that a signal has ended, and that only a quiet spell or another fault would start again.
+    pub(super) fn ended_by_signals(&self) -> impl Iterator<Item = u16> {
+        let all = (0..).zip(self.lives.iter().zip(&self.plan.episode.members));
+        let is_ended = |life: &Life| matches!(life.command(), Command::Exited { by, .. } if by != Author::Itself);
+        all.filter(move |(_, (life, spec))| is_ended(life) && !spec.verdict).map(|(member, _)| member)
+    }
+
+    /// What the caller must apply, if a quiet spell has just begun, or an earlier signal has taken effect in one.
     pub fn take_undoings(&mut self) -> Vec<Action> {
         if !std::mem::take(&mut self.services.quiet.is_new) {
-            return Vec::new();
+            let mut ending = std::mem::take(&mut self.services.quiet.ending);
+            let ended = ending.extract_if(.., |member| self.ended_by_signals().any(|ended| ended == *member));
+            let undoings = ended.map(|member| Action::Relaunch { member }).collect();
+            self.services.quiet.ending = ending;
+            return undoings;
         }
+        let ending = (0..).zip(&self.lives).filter(|(_, life)| life.is_running() && life.signaller() != Author::Itself);
+        self.services.quiet.ending = ending.map(|(member, _)| member).collect();
         let (plan, is_past_verdict) = (self.plan.clone(), self.services.is_past_verdict);
         let is_judge = |member: u16| plan.episode.members[usize::from(member)].verdict;
         let lasting = self
@@ -40,10 +62,7 @@ impl World {
             self.void.extend((!origin.1.asks()).then_some((fault, origin.1 == Author::Draw)));
         }
         undoings.dedup_by(|one, other| (&*one, &*other) == (&Action::Heal, &Action::Heal));
-        let signalled = (0..).zip(&self.lives).filter(|(member, life)| {
-            matches!(life.command(), Command::Exited { by, .. } if by != Author::Itself) && !is_judge(*member)
-        });
-        undoings.extend(signalled.map(|(member, _)| Action::Relaunch { member }));
+        undoings.extend(self.ended_by_signals().map(|member| Action::Relaunch { member }));
         undoings
     }
 

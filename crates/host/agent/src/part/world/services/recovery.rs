@@ -5,6 +5,7 @@ use super::{
     World,
 };
 use lockstep_device::NEVER;
+use lockstep_episode::Action;
 use serde::{Deserialize, Serialize};
 
 /// A service's exits with errors.
@@ -30,13 +31,18 @@ impl Errors {
 }
 
 impl World {
-    pub(in super::super) fn note_fault_time(&mut self, at_ns: u64) {
+    pub(in super::super) fn note_fault(&mut self, action: &Action, at_ns: u64) {
         self.services.last_fault_ns = at_ns;
+        self.services.quiet.note_fault(action);
+    }
+
+    fn is_disturbed(&self) -> bool {
+        self.faults_in_force().next().is_some() || self.ended_by_signals().next().is_some()
     }
 
     /// A run of a service has ended in an error. One that has done so twice must outlast such runs, however slow its loop is.
     pub(super) fn note_error(&mut self, member: u16, code: i32, [start_ns, now_ns]: [u64; 2]) {
-        let is_its_own = self.services.last_fault_ns <= start_ns && self.faults_in_force().next().is_none();
+        let is_its_own = self.services.last_fault_ns <= start_ns && !self.is_disturbed();
         let (sound_ns, errors) =
             (self.plan.episode.recovery_ns(), &mut self.services.states[usize::from(member)].errors);
         if is_its_own {
@@ -55,9 +61,7 @@ impl World {
         let plan = self.plan.clone();
         let setup_ns = self.setup_ns().into_iter().chain(self.verdict_ns()).fold(NEVER, u64::min);
         let calm_ns = since_ns.max(self.services.last_fault_ns).max(setup_ns);
-        if self.faults_in_force().next().is_some()
-            || now_ns < calm_ns.saturating_add(2 * self.plan.episode.recovery_ns())
-        {
+        if self.is_disturbed() || now_ns < calm_ns.saturating_add(2 * self.plan.episode.recovery_ns()) {
             return;
         }
         let failing = Vec::from_iter(

@@ -64,7 +64,7 @@ impl State {
     pub fn due_ns(&self, life: &Life) -> u64 {
         match life.command() {
             Command::Running { since_ns } => self.errors.recovery_ns(since_ns),
-            Command::Restarting { at_ns } => at_ns,
+            Command::Restarting { at_ns } if life.shutdown().is_none() => at_ns,
             _ => NEVER,
         }
     }
@@ -197,7 +197,7 @@ impl World {
                 Err((other, why)) => {
                     self.fail_everywhere(other, now_ns, format!("{why}, so {} never started", spec.name))
                 }
-                Ok(true) if self.life(member).is_powered(now_ns) => {
+                Ok(true) if self.life(member).is_powered(now_ns) && self.life(member).shutdown().is_none() => {
                     self.step(member, Event::Start, now_ns);
                     self.order(member, now_ns, &ToGuest::Start);
                     if let Some(slot) = self.slot_of(member) {
