@@ -326,6 +326,24 @@ def test_a_cluster_runs_on_until_its_last_moments_have_shown(pytester: pytest.Py
     result.stdout.fnmatch_lines(["*did not pass: m exited with 137*", "*did not pass: db keeps exiting*"])
 
 
+def test_a_crash_loop_counts_once_the_faults_are_undone(pytester: pytest.Pytester) -> None:
+    write_service(pytester, "[ ! -e /lock ] && echo data > /data && sleep 1d")
+    pytester.makepyfile("""
+        import pytest
+        pytestmark = pytest.mark.episode("c.yaml", images="images", until=1)
+
+        @pytest.mark.parametrize("path", ["/lock", "/other"])
+        def test_it(cluster, path):
+            cluster.exec("db", ["sh", "-c", f": > {path}"])
+            cluster.disk("db", fail=1.0)
+            cluster.relaunch("db")
+            cluster.advance(5)
+    """)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=1, passed=1)
+    result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*", "FAILED*/lock*"])
+
+
 LAZY = """
 import pytest
 

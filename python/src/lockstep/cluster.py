@@ -106,21 +106,25 @@ class Cluster:
         record = self._connection.call("GET", f"{self._path}/record")
         steps = iter(range(_RECOVERY_STEPS))
         while is_last and record.get("unrecovered") and not record["first_failure"]:
-            if next(steps, None) is not None and self._run_on(_RECOVERY_STEP_NS):
-                record = self._record()
+            service, undoings = record["unrecovered"]
+            if next(steps, None) is not None and self._run_on(_RECOVERY_STEP_NS, undoings):
+                # A fault that is undone here was not the test's to miss.
+                record = self._record() | {"first_missed_fault": record.get("first_missed_fault")}
             else:
-                record["first_failure"] = (record["clock_ns"], f"{record['unrecovered']} keeps exiting with errors")
+                record["first_failure"] = (record["clock_ns"], f"{service} keeps exiting with errors")
         if is_last and (record["reason"] or "").startswith(_NO_CHECK):
             # The test was the check. A run names this lack only if it owes nothing else.
             record |= {"outcome": "pass", "cause": None, "reason": None}
         return record
 
-    def _run_on(self, most_ns: int) -> bool:
+    def _run_on(self, most_ns: int, undoings: Sequence[str] = ()) -> bool:
         """Says whether there was room for that, well short of the limit."""
         status = self._status()
         step_ns = min(most_ns, (status.limit_ns - status.clock_ns) // 2)
         if status.report is None and step_ns > 0:
             try:
+                for action in undoings:
+                    self._connection.call("POST", f"{self._path}/faults", {"action": f"{action}, optional = true"})
                 with self._pausing():
                     self._connection.call("POST", f"{self._path}/resume", {"until_ns": status.clock_ns + step_ns})
             except LockstepError:

@@ -127,9 +127,9 @@ pub struct Record {
     /// What its faults went without by the verdict, waived or not. Results of 9b1f49ad and earlier do not say.
     #[serde(default)]
     pub unmet_needs: Option<Vec<crate::UnmetNeed>>,
-    /// Until it ends, a service that has exited with an error and has yet to recover, with no fault in force.
+    /// Until it ends, a service that has exited with an error and has yet to recover, and the lines that undo the faults.
     #[serde(default)]
-    pub unrecovered: Option<String>,
+    pub unrecovered: Option<(String, Vec<String>)>,
     /// When a member first gave up an assertion or a history that could not be checked, and why. Its outcome may not show that.
     #[serde(default)]
     pub first_unchecked: Option<(u64, String)>,

@@ -378,7 +378,7 @@ impl Callers {
                 let mut record = books.write_out().map(|()| books.snapshot())?;
                 record.first_failure = books.world.first_failure();
                 record.first_missed_fault = books.world.first_missed_fault(clock_ns);
-                record.unrecovered = books.world.unexcused_service();
+                record.unrecovered = books.world.failing_service();
                 record.first_unchecked = books.world.first_unchecked(clock_ns);
                 Ok(Answer::Record(Box::new(record)))
             }

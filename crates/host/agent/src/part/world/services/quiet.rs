@@ -1,7 +1,7 @@
 //! Quiet spells, in which every fault is undone and planned ones are left out.
 
 use super::{
-    super::life::{Author, Command, Life},
+    super::life::{Author, Command, Life, Origin},
     World,
 };
 use lockstep_episode::{Action, Fault, Signal};
@@ -37,6 +37,13 @@ impl World {
         all.filter(move |(_, (life, spec))| is_ended(life) && !spec.verdict).map(|(member, _)| member)
     }
 
+    /// No verdict member is started again once the checks are over.
+    pub(super) fn faults_to_undo(&self, is_past_verdict: bool) -> impl Iterator<Item = (&Action, Origin)> {
+        let is_judge = |member: u16| self.plan.episode.members[usize::from(member)].verdict;
+        self.faults_in_force()
+            .filter(move |(it, _)| !(is_past_verdict && it.stops_or_starts() && it.member().is_some_and(is_judge)))
+    }
+
     /// What the caller must apply, if a quiet spell has just begun, or an earlier signal has taken effect in one.
     pub fn take_undoings(&mut self) -> Vec<Action> {
         if !std::mem::take(&mut self.services.quiet.is_new) {
@@ -48,11 +55,7 @@ impl World {
         }
         let ending = (0..).zip(&self.lives).filter(|(_, life)| life.is_running() && life.signaller() != Author::Itself);
         self.services.quiet.ending = ending.map(|(member, _)| member).collect();
-        let (plan, is_past_verdict) = (self.plan.clone(), self.services.is_past_verdict);
-        let is_judge = |member: u16| plan.episode.members[usize::from(member)].verdict;
-        let lasting = self
-            .faults_in_force()
-            .filter(|(it, _)| !(is_past_verdict && it.stops_or_starts() && it.member().is_some_and(is_judge)));
+        let (plan, lasting) = (self.plan.clone(), self.faults_to_undo(self.services.is_past_verdict));
         let mut undoings = Vec::new();
         for (fault, origin) in Vec::from_iter(lasting.map(|(fault, origin)| (fault.clone(), origin))) {
             if self.services.tests.forbid_faults() {

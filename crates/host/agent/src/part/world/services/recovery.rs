@@ -87,10 +87,12 @@ impl World {
         self.unrecovered().next().map(|(index, _)| index)
     }
 
-    /// The name of such a one, unless a fault may be what keeps it from recovering.
-    pub fn unexcused_service(&self) -> Option<String> {
-        let member = self.first_unrecovered().filter(|_| self.faults_in_force().next().is_none())?;
-        Some(self.plan.names[usize::from(member)].clone())
+    /// The name of such a one, and the lines that undo all that may keep it from recovering.
+    pub fn failing_service(&self) -> Option<(String, Vec<String>)> {
+        let (member, plan) = (self.first_unrecovered()?, &self.plan);
+        let undoings = self.faults_to_undo(true).filter_map(|(fault, _)| fault.undoing(plan.episode.latency_ns));
+        let undoings = undoings.chain(self.ended_by_signals().map(|member| Action::Relaunch { member }));
+        Some((plan.names[usize::from(member)].clone(), undoings.map(|it| it.to_line(&plan.names)).collect()))
     }
 
     /// Whether a run goes on after its checks have passed.
