@@ -37,7 +37,7 @@ pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
     folder_name, member_address,
 };
-pub use mute::{MAX_MUTES, mutes, mutes_assertion};
+pub use mute::{MAX_MUTES, mutes, mutes_assertion, mutes_test};
 pub use patterns::HeldPatterns;
 pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, draw_key, repeat_seed, trunk_seed};

@@ -484,3 +484,29 @@ fn a_service_that_a_signal_ends_excuses_its_clients_until_a_quiet_spell_starts_i
     project(services, &[(DRIVER, "sleep 60"), ("t/main/eventually_x", "sleep 30; echo | nc db 80")])
         .ends(&term, "pass", "");
 }
+
+fn with_template(scripts: &[(&str, &str)]) -> Scratch {
+    let db = setting_up("sleep 1d", with_tests("t", json!({})));
+    project(json!({"db": db, "other": service("sleep 1d", json!({}))}), &[&[(DRIVER, "sleep 3")], scripts].concat())
+}
+
+#[test]
+fn a_mute_covers_only_the_test_command_that_it_names() {
+    let scratch = with_template(&[("t/main/finally_x", "false")]);
+    for (pattern, outcome) in [
+        ("db", "fail"),
+        ("db exited with 1", "fail"),
+        ("main/finally_x exits with 0", "pass"),
+        ("finally_x of db exited with 1", "pass"),
+    ] {
+        scratch.ends(&format!("duration = '9s'\nmute = ['{pattern}']"), outcome, "");
+    }
+}
+
+#[test]
+fn a_check_with_no_driver_is_owed_and_one_that_never_ends_is_listed() {
+    with_template(&[("t/checks/finally_x", "false")]).ends("duration = '9s'", "incomplete", "beside a driver");
+    let report = with_template(&[("t/main/anytime_x", "sleep 1d")]).ends("duration = '9s'", "pass", "").report("e");
+    let unreached = report["assertions"].as_array().unwrap().iter().filter(|it| it["first_reached_ns"].is_null());
+    assert_eq!(Vec::from_iter(unreached.map(|it| &it["message"])), ["main/anytime_x exits with 0"]);
+}

@@ -5,7 +5,7 @@ use lockstep_device::{
     NEVER, ToGuest,
     service::{News, TestKind as Kind},
 };
-use lockstep_episode::{Action, mutes};
+use lockstep_episode::{Action, mutes_test};
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -91,6 +91,10 @@ impl Command {
 
     fn template(&self) -> &str {
         self.name.split('/').next().unwrap_or_default()
+    }
+
+    fn assertion(&self, end: Option<(u64, bool)>) -> Assertion {
+        Assertion::new(AssertionKind::Always, format!("{} exits with 0", self.name), end)
     }
 
     /// Its template, and its file's name with no extension.
@@ -224,6 +228,14 @@ impl Tests {
         self.misplaced.iter().find(|command| !stems.contains(&command.stem()))
     }
 
+    /// One whose template no run can draw. A template that can be drawn may link to it, by the same name.
+    fn first_undriven(&self) -> Option<&Command> {
+        let all = || self.commands.iter().chain(&self.passed_over);
+        let driven = BTreeSet::from_iter(all().filter(|it| it.drives()).map(Command::template));
+        let files = BTreeSet::from_iter(all().filter(|it| driven.contains(it.template())).map(|it| it.stem().1));
+        self.passed_over.iter().find(|it| !files.contains(&it.stem().1))
+    }
+
     fn count_running(&self, kinds: &[Kind]) -> usize {
         self.running.values().chain(&self.queued).filter(|command| kinds.contains(&command.kind)).count()
     }
@@ -274,6 +286,11 @@ impl World {
             )
         } else if tests.template.is_none() {
             NO_TEMPLATE.to_owned()
+        } else if let Some(undriven) = tests.first_undriven() {
+            format!(
+                "the test command {} can never run: put it beside a driver, or begin its name with `helper_`",
+                of(undriven)
+            )
         } else {
             (!tests.has_checked)
                 .then(|| "no test command got to its end: add one that ends, or raise `duration`".to_owned())?
@@ -303,11 +320,11 @@ impl World {
     /// That a test command exits with 0 is an assertion like any other.
     pub(super) fn judge_test(&mut self, slot: usize, at_ns: u64, news: &News) -> Option<StopReason> {
         let News::TestEnded { id, code: Some(code) } = *news else { return None };
-        let Command { name, member, .. } = self.services.tests.running.get(&id)?.clone();
+        let command @ &Command { ref name, member, .. } = self.services.tests.running.get(&id)?;
         let reason = format!("the test command {name} of {} exited with {code}", self.members[slot].record.name);
-        let muted_by = self.plan.episode.mute.iter().find(|pattern| code != 0 && mutes(pattern, &reason)).cloned();
-        let (broken, message) = (code != 0 && muted_by.is_none(), format!("{name} exits with 0"));
-        let assertion = Assertion::new(AssertionKind::Always, message, Some((at_ns, code == 0)));
+        let (assertion, mut patterns) = (command.assertion(Some((at_ns, code == 0))), self.plan.episode.mute.iter());
+        let muted_by = patterns.find(|it| code != 0 && mutes_test(it, name, &assertion.message, &reason)).cloned();
+        let broken = code != 0 && muted_by.is_none();
         Assertion { broken, muted_by, ..assertion }.add_to(&mut self.assertions);
         broken.then(|| self.fail(Failure { at_ns, member, reason, cause: Cause::Assertion }))?
     }
@@ -376,6 +393,7 @@ impl World {
     }
 
     fn choose_template(&mut self, now_ns: u64) {
+        self.declare(&Vec::from_iter(self.services.tests.commands.iter().map(|command| command.assertion(None))));
         let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
         let driving = tests.commands.iter().filter(|it| it.drives());
         let chosen = BTreeSet::from_iter(driving.map(Command::template)).into_iter().choose(dice).map(str::to_owned);
