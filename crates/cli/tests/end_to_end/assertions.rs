@@ -567,3 +567,13 @@ fn an_assertion_counts_once_whatever_kind_of_file_takes_it() {
     let counts = report["assertions"].as_array().unwrap().iter().map(|it| it["times_true"].as_u64().unwrap());
     assert_eq!(Vec::from_iter(counts), cases.map(|_| 1), "{}", report["assertions"]);
 }
+
+#[test]
+fn only_pythons_sdk_may_give_any_value_as_a_condition() {
+    let (scratch, python) = (Scratch::new(), r#"{"antithesis_sdk": {"language": {"name": "Python"}}}"#);
+    for (first, value, outcome) in [(python, "[0]", "pass"), (python, "[]", "fail"), ("", "1", "incomplete")] {
+        let script = format!("echo '{first}' $(echo $LINE | sed 's/false/{value}/') > /run/lockstep/assertions");
+        with_false_always(&scratch, "m", &script, "", (outcome != "pass").into());
+        assert_eq!(scratch.report("episode")["outcome"], outcome);
+    }
+}

@@ -10,7 +10,7 @@ use lockstep_device::sdk;
 use lockstep_episode::mutes_assertion;
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
-use serde_json::{json, value::RawValue};
+use serde_json::{Value, json, value::RawValue};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -30,6 +30,8 @@ const FIELDS: [&str; 4] = ["assert_type", "must_hit", "call_ns", "return_ns"];
 /// What has become of one member's lines.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct AssertionLines {
+    /// The live processes that have said that they use Python's SDK.
+    pythons: std::collections::BTreeSet<u32>,
     lines: Lines,
     /// One notice is enough.
     has_complained: bool,
@@ -55,8 +57,8 @@ pub struct Heard {
 struct Line {
     antithesis_assert: Option<Report>,
     lockstep_history: Option<History>,
-    antithesis_setup: Option<serde_json::Value>,
-    antithesis_sdk: Option<IgnoredAny>,
+    antithesis_setup: Option<Value>,
+    antithesis_sdk: Option<Value>,
     antithesis_guidance: Option<IgnoredAny>,
 }
 
@@ -67,7 +69,7 @@ struct Report {
     /// Otherwise it is only declared.
     hit: bool,
     must_hit: bool,
-    condition: bool,
+    condition: Value,
     location: Option<Location>,
     details: Option<Box<RawValue>>,
 }
@@ -96,6 +98,12 @@ fn parse(line: &[u8]) -> serde_json::Result<Line> {
 }
 
 impl Line {
+    /// A script's `"false"` or `1` may mean the opposite of Python's.
+    fn unless_ambiguous(self, has_python_sdk: bool) -> serde_json::Result<Self> {
+        let is_clear = has_python_sdk || self.antithesis_assert.as_ref().is_none_or(|it| it.condition.is_boolean());
+        if is_clear { Ok(self) } else { Err(serde::de::Error::custom("expected a boolean as its `condition`")) }
+    }
+
     /// A sibling's text in the middle of a check's key makes it look like an event.
     fn unless_spoiled(self, whole: &lines::Line) -> serde_json::Result<Self> {
         let is_event = self.antithesis_assert.is_none() && self.lockstep_history.is_none();
@@ -126,10 +134,22 @@ fn clipped(text: &str) -> &str {
 }
 
 impl Report {
+    /// As Python has it, whose SDK passes any value on.
+    fn holds(&self) -> bool {
+        match &self.condition {
+            Value::Null => false,
+            Value::Bool(holds) => *holds,
+            Value::Number(number) => number.as_f64() != Some(0.0),
+            Value::String(text) => !text.is_empty(),
+            Value::Array(items) => !items.is_empty(),
+            Value::Object(fields) => !fields.is_empty(),
+        }
+    }
+
     fn assertion(&self, at_ns: u64) -> Assertion {
         let (kind, is_wrong) = match (self.assert_type, self.must_hit) {
-            (AssertType::Always, true) => (AssertionKind::Always, !self.condition),
-            (AssertType::Always, false) => (AssertionKind::AlwaysOrUnreachable, !self.condition),
+            (AssertType::Always, true) => (AssertionKind::Always, !self.holds()),
+            (AssertType::Always, false) => (AssertionKind::AlwaysOrUnreachable, !self.holds()),
             (AssertType::Sometimes, _) => (AssertionKind::Sometimes, false),
             (AssertType::Reachability, true) => (AssertionKind::Reachable, false),
             (AssertType::Reachability, false) => (AssertionKind::Unreachable, true),
@@ -139,7 +159,7 @@ impl Report {
         Assertion {
             location: self.location.as_ref().and_then(place),
             broken: self.hit && is_wrong,
-            ..Assertion::new(kind, clipped(&self.message).to_owned(), self.hit.then_some((at_ns, self.condition)))
+            ..Assertion::new(kind, clipped(&self.message).to_owned(), self.hit.then_some((at_ns, self.holds())))
         }
     }
 }
@@ -175,6 +195,7 @@ impl AssertionLines {
 
     /// A process has ended, or all have.
     pub(super) fn forget_unfinished(&mut self, process: Option<u32>, at_ns: u64) {
+        self.pythons.retain(|other| process.is_some_and(|process| process != *other));
         self.unended = self.unended.take().into_iter().chain(first_unended(&self.lines.take(process), at_ns)).min();
     }
 }
@@ -197,7 +218,9 @@ impl World {
             let line = &whole.bytes;
             // Outside its strings, JSON's line ends are only space.
             let flat = || Vec::from_iter(line.trim_ascii().iter().copied().filter(|byte| !b"\r\n".contains(byte)));
-            match parse(line).and_then(|read| read.unless_spoiled(&whole)) {
+            let pythons = &mut self.members[slot].assertion_lines.pythons;
+            let has_python_sdk = pythons.contains(&writer.process);
+            match parse(line).and_then(|read| read.unless_spoiled(&whole)?.unless_ambiguous(has_python_sdk)) {
                 Ok(Line {
                     antithesis_assert: None,
                     lockstep_history: None,
@@ -205,11 +228,16 @@ impl World {
                     antithesis_sdk,
                     antithesis_guidance,
                 }) => {
+                    if antithesis_sdk.as_ref().is_some_and(|sdk| sdk["language"]["name"] == "Python")
+                        && pythons.len() < MAX_ASSERTIONS
+                    {
+                        pythons.insert(writer.process);
+                    }
                     if antithesis_setup.is_some_and(|setup| setup["status"] == "complete") && self.setup_ns().is_none()
                     {
                         heard.news.extend(self.spread_news(slot, at_ns, lockstep_device::service::News::SetupComplete));
                     }
-                    heard.events.extend(antithesis_sdk.or(antithesis_guidance).is_none().then(flat));
+                    heard.events.extend((antithesis_sdk.is_none() && antithesis_guidance.is_none()).then(flat));
                 }
                 Ok(Line { antithesis_assert: report, lockstep_history: history, .. }) => {
                     let report = report.filter(|report| !ADVICE.contains(&&*report.message));
@@ -274,7 +302,7 @@ impl World {
             message: format!("{name} is linearizable"),
             hit: true,
             must_hit: true,
-            condition: details.is_none(),
+            condition: details.is_none().into(),
             location: None,
             details,
         };
