@@ -510,3 +510,20 @@ fn a_check_with_no_driver_is_owed_and_one_that_never_ends_is_listed() {
     let unreached = report["assertions"].as_array().unwrap().iter().filter(|it| it["first_reached_ns"].is_null());
     assert_eq!(Vec::from_iter(unreached.map(|it| &it["message"])), ["main/anytime_x exits with 0"]);
 }
+
+#[test]
+fn only_a_flush_that_needs_the_journal_saves_the_names_of_a_shared_volume() {
+    for (flush, outcome) in [
+        ("echo 2 1<> log; sync -d log", "incomplete"),
+        ("sync log", "incomplete"),
+        ("echo 2 >> log; sync -d log", "pass"),
+        ("echo 2 1<> log; sync log", "pass"),
+        ("sync .", "pass"),
+    ] {
+        sharing(&format!("cd /v; echo 1 > log; sync; mkdir new; {flush}")).ends(
+            &after_5s("restart = 'db'"),
+            outcome,
+            "",
+        );
+    }
+}

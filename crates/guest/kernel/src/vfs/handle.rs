@@ -99,7 +99,7 @@ impl Handle {
     /// Waits for the disk, after which a range of the file outlasts a power loss.
     pub fn flush(&self, range: &Range<u64>, metadata: Metadata) -> Result<()> {
         if self.inode().volume.is_shared() {
-            shared::note_flush(self.inode(), range);
+            shared::note_flush(self.inode(), range, metadata);
         }
         if !self.inode().volume.is_disk() {
             return Ok(());
@@ -186,9 +186,13 @@ impl Handle {
         let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let room = size_limit(start.saturating_add(1))? - start;
         let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;
+        let size = file.size();
         let written = file.write(self.inode(), start, room.try_into().unwrap_or(usize::MAX), from)?;
         if offset.is_none() {
             self.position.set(start + written as u64);
+        }
+        if self.inode().volume.is_shared() && (file.size() > size || open.has_flag(__O_SYNC)) {
+            shared::note_reshaped(self.inode());
         }
         if self.inode().volume.is_shared() && open.has_flag(O_DSYNC) {
             shared::note_durable_write(self.inode());

@@ -127,7 +127,7 @@ impl Replica {
         self.unsent.borrow_mut().in_order.extend([change].into_iter().chain(locks));
         super::unflushed::note_name();
         let changed = names.iter().flat_map(|(last, inode)| [last.folder.inode()].into_iter().chain(*inode));
-        changed.for_each(super::wiping::note_change);
+        changed.inspect(|inode| super::note_reshaped(inode)).for_each(super::wiping::note_change);
         Some(())
     }
 
@@ -172,6 +172,7 @@ pub fn note_cut(inode: &Rc<Inode>, range: &Range<u64>) {
     {
         replica.unsent.borrow_mut().in_order.push(Change::Cut(id, range.clone()));
         super::note_write(inode);
+        super::note_reshaped(inode);
     }
 }
 

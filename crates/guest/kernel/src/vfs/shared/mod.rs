@@ -19,7 +19,7 @@ pub use filling::offer;
 pub use guard::Guarded;
 pub use lease::{hear, settle_all};
 pub use mapped::{allow_stores, prepare_link, prepare_move};
-pub use unflushed::{note_durable_write, note_flush, note_write, take_unflushed};
+pub use unflushed::{note_durable_write, note_flush, note_reshaped, note_write, take_unflushed};
 pub use uses::{Uses, note_uses};
 
 use super::{

@@ -6,8 +6,12 @@ use crate::{
     machine,
     mm::pages_around,
     prelude::*,
-    vfs::tree::{Inode, disk_clock, durability},
+    vfs::tree::{
+        Inode, disk_clock,
+        durability::{self, Metadata},
+    },
 };
+use alloc::collections::BTreeSet;
 use core::ops::Range;
 use lockstep_device::{DiskRequest, NEVER};
 
@@ -17,6 +21,16 @@ type Files = BTreeMap<usize, (Weak<Inode>, u64)>;
 static FILES: Global<RefCell<Files>> = Global::new(RefCell::new(BTreeMap::new()));
 /// When the latest change of a name would be.
 static NAMES_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+/// The numbers of the files whose names or sizes have changed since all names were last durable.
+static RESHAPED: Global<RefCell<BTreeSet<u64>>> = Global::new(RefCell::new(BTreeSet::new()));
+const MAX_RESHAPED: usize = 16_384;
+
+pub fn note_reshaped(inode: &Inode) {
+    let reshaped = &mut *RESHAPED.borrow_mut();
+    if reshaped.insert(inode.number) && reshaped.len() > MAX_RESHAPED {
+        reshaped.pop_first();
+    }
+}
 
 fn is_at_risk((inode, durable_ns): &(Weak<Inode>, u64)) -> bool {
     disk_clock::now_ns() < *durable_ns && inode.upgrade().is_some_and(|inode| inode.attributes().links > 0)
@@ -55,19 +69,25 @@ pub(super) fn note_name() {
     NAMES_NS.set(disk_clock::now_ns() + durability::NAMES_EXPIRE_NS);
 }
 
-/// As on ext4, it makes all names durable too. A file stays at risk unless the range has all its pages.
-pub fn note_flush(inode: &Rc<Inode>, range: &Range<u64>) {
+/// As on ext4, it makes all names durable too if it needs the journal. A file stays at risk unless the range has all its pages.
+pub fn note_flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) {
     machine::note_shared_use(DiskRequest::Flush);
+    let is_dirty = || FILES.borrow().get(&Rc::as_ptr(inode).addr()).is_some_and(is_at_risk);
+    if inode.regular().is_none() || RESHAPED.borrow().contains(&inode.number) || metadata == Metadata::All && is_dirty()
+    {
+        NAMES_NS.take();
+        RESHAPED.take();
+    }
     let pages = pages_around(range);
     if !is_mapped(inode) && pages.start == 0 && inode.regular().is_none_or(|file| file.size() <= pages.end) {
         FILES.borrow_mut().remove(&Rc::as_ptr(inode).addr());
     }
-    NAMES_NS.set(0);
 }
 
 /// Forgets all that is not mapped, and says whether there was any.
 pub fn take_unflushed() -> bool {
     let files = &mut *FILES.borrow_mut();
+    RESHAPED.take();
     let has_any = (disk_clock::now_ns() < NAMES_NS.take()) | files.values().any(is_at_risk);
     files.retain(|_, (inode, _)| inode.upgrade().is_some_and(|inode| is_mapped(&inode)));
     has_any
