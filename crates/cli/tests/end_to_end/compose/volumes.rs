@@ -158,3 +158,18 @@ fn a_mapping_may_become_writable_where_it_could_have_begun_so() {
     scratch.with_images(&["run", "c.yaml"]).exits(0);
     assert!(scratch.report("c").to_string().contains("a writable shared mapping"));
 }
+
+#[test]
+fn a_copy_just_after_a_boot_has_the_volume_or_is_refused() {
+    let farm = Farm::up(1);
+    let db =
+        service("echo kept | tee /own/f /shared/v/f; sync; sleep 1d", json!({"volumes": ["own:/own", "v:/shared/v"]}));
+    let other = service("sleep 9; ls /v; sleep 1d", json!({"volumes": ["v:/v"]}));
+    farm.compose(json!({"services": {"db": db, "other": other}, "volumes": {"own": null, "v": null}}));
+    let id = farm.start("compose = 'c.yaml'\ncomputing = 'free'", &["--images", "images", "--until", "20s"]);
+    farm.lockstep(&["fault", &id, "restart", "db"]).ok();
+    farm.lockstep(&["cp", &format!("{id}:db:/own"), "own"]).ok();
+    assert_eq!(farm.read("own/f"), "kept\n");
+    let said = farm.lockstep(&["cp", &format!("{id}:db:/shared/v"), "shared"]).stderr;
+    assert!(said.contains("/shared/v is not mounted yet"), "{said}");
+}

@@ -83,6 +83,20 @@ fn mounted(nth: usize) -> Option<Rc<Mount>> {
     MOUNTED.borrow().get(&nth)?.upgrade().filter(|mount| mount.root().is_within(&root()))
 }
 
+/// The path of a volume that has yet to be mounted in, at or above this one.
+pub fn missing_volume(path: &str) -> Option<String> {
+    let is_in =
+        |inner: &str, outer: &str| format!("{inner}/").starts_with(&format!("{}/", outer.trim_end_matches('/')));
+    let real = |path: &str| {
+        find_as_kernel(path.as_bytes())
+            .map_or_else(|_| path.into(), |it| String::from_utf8_lossy(&it.spell(&root())).into_owned())
+    };
+    let (boot, path) = (machine::boot(), real(path));
+    let missing =
+        boot.service.mounts.iter().enumerate().filter(|(nth, it)| it.folder.is_some() && mounted(*nth).is_none());
+    missing.map(|(_, it)| real(&it.path)).find(|point| is_in(point, &path) || is_in(&path, point))
+}
+
 /// Mounts those that are not there. It waits for the members that it shares volumes with.
 ///
 /// A dependency may yet make a part of a shared volume or point a link elsewhere, so before the start such a mount is

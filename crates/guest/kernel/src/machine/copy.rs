@@ -45,6 +45,11 @@ pub(super) fn copy_out(path: &str, copying: Option<Copying>) -> Option<Copying> 
 
 impl Copying {
     fn begin(path: &str) -> Worded<Self> {
+        if super::service::lacks_mounts()
+            && let Some(volume) = keeping_inode_numbers(|| crate::fs::missing_volume(path))
+        {
+            return Err(format!("{volume} is not mounted yet; let the cluster run first"));
+        }
         let entries =
             keeping_inode_numbers(|| vfs::entries_under(path.as_bytes(), MAX_COPIED_ENTRIES)).map_err(words)?;
         let top_len = entries.first().ok_or_else(|| words(Errno::ESRCH))?.0.len();

@@ -149,7 +149,12 @@ pub(super) fn obey_due_orders() -> bool {
     let mut has_acted = false;
     while let Some(bytes) = take_due(&INBOX.orders) {
         let Delivery { message, .. } = decode(&mut &bytes[..]).expect("it was decoded before");
-        has_acted |= !matches!(message, ToGuest::DumpCore { .. } | ToGuest::CopyOut { .. });
+        let only_looks = matches!(message, ToGuest::DumpCore { .. } | ToGuest::CopyOut { .. });
+        if only_looks && has_acted && !is_frozen() {
+            // A boot mounts its volumes in a task.
+            sched::run_services();
+        }
+        has_acted |= !only_looks;
         sched::settle();
         sched::off_the_clock(|| obey(message));
     }

@@ -96,6 +96,10 @@ pub(super) fn is_mounting() -> bool {
     DEFERRED.borrow().is_some()
 }
 
+pub(super) fn lacks_mounts() -> bool {
+    power::is_on() && (is_mounting() || LACKS_MOUNTS.get())
+}
+
 pub(super) fn once_mounted(step: impl FnOnce() + 'static) {
     if let Some(deferred) = &mut *DEFERRED.borrow_mut() {
         return deferred.push(Box::new(step));
