@@ -1,11 +1,9 @@
-# A service that has stopped still has its names
+# A service that had stopped still had its names
 
-**Found by** the tester of the clients and connectors, a model, as a lead.
-
-**How it showed.** The name of a Compose service that has exited or is off still resolves, where Docker drops it.
-
-**Cause.** A kernel is told all names once, as it boots. Docker's `Sandbox.DisableService` removes a stopped container's. No engine was run.
-
-**Fix.** None: it is open. Each start and end would have to be told to every kernel. That was not tried.
-
-**Test.** `reproducers/open/stopped-service-still-resolves.sh`.
+- **Found by:** The tester of the clients and connectors, a model.
+- **How it showed:** The name of a Compose service that had exited or was off still resolved.
+- **Cause:** A kernel was told all names once, as it booted. Docker's `Sandbox.DisableService` removes a stopped container's. No engine was run.
+- **Fix:** Each change of a service's life that stops or starts it is told to the other services' kernels, and a boot has the list.
+- **Test:** `dockers_name_server_knows_only_the_services_that_have_not_stopped`.
+- **Cost:** Each such change wakes every service.
+- **Not covered:** A service that has yet to start has its names already, plain members keep all names, and so do episodes that 9b1f49ad stored.

@@ -113,6 +113,8 @@ pub enum ToGuest<'a> {
     Start,
     /// Another member's [`News::Cut`].
     Cut { ends: [u64; 2], tail: &'a [u8] },
+    /// Another service has stopped, and has no names, or has started again.
+    Absent { member: u16, is_absent: bool },
     /// Asks for [`News::Tests`].
     ListTests,
     /// Runs a test command, and answers with [`News::TestEnded`].

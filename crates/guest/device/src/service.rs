@@ -12,6 +12,8 @@ pub struct Service {
     pub hostname: Option<String>,
     /// Set in a cluster that has any service.
     pub addressing: Option<Addressing>,
+    /// The other services that have stopped, and so have no names.
+    pub absent: Vec<u16>,
     pub mounts: Vec<Mount>,
     /// The user and group of its `files` at or under each path. Outer ones come first.
     pub owners: Vec<(String, [u32; 2])>,

@@ -8,7 +8,10 @@ use crate::{
 };
 use alloc::{collections::VecDeque, vec::Vec};
 use core::net::{IpAddr, SocketAddr};
-use lockstep_routing::{Audience, Reach, cluster::NAME_SERVER};
+use lockstep_routing::{
+    Audience, Reach,
+    cluster::{DOCKERS_NAME_SERVER, NAME_SERVER},
+};
 use smoltcp::wire::{IPV4_HEADER_LEN, IPV6_HEADER_LEN, UDP_HEADER_LEN};
 
 /// What a queued datagram costs of the receive buffer beyond its data. About as many fit as on Linux.
@@ -281,7 +284,7 @@ impl Stack {
         if reach == Reach::Local {
             match self.best_match(receivers, from, to.ip()) {
                 Some(id) => self.post(id, Datagram::new(now_ns, from, packet, data)),
-                None if to == (NAME_SERVER, DNS_PORT).into() => {
+                None if [NAME_SERVER, DOCKERS_NAME_SERVER].iter().any(|it| to == (*it, DNS_PORT).into()) => {
                     let reply = names::answer(&self.names, data).map(|reply| wire::udp(to, from, &reply));
                     reply.into_iter().for_each(|reply| self.link.send(back, reply));
                 }

@@ -1,8 +1,8 @@
 //! A name server that knows the members and nothing else, for programs that do not read `/etc/hosts`.
 //! It also makes any other name fail at once and for good, where silence would mean a time-out.
 
-use alloc::{format, string::String, vec::Vec};
-use core::net::Ipv4Addr;
+use alloc::{collections::BTreeSet, format, rc::Rc, string::String, vec::Vec};
+use core::{cell::RefCell, net::Ipv4Addr};
 use smoltcp::wire::{DnsFlags, DnsPacket, DnsQueryType, DnsQuestion};
 
 const NO_SUCH_NAME: u16 = 3;
@@ -14,8 +14,21 @@ const MAX_ADDRESSES: usize = 14;
 /// An address, its domain, and its names, which hold with that domain and without.
 pub type Host = (Ipv4Addr, String, Vec<String>);
 
+/// All of a member's namespaces share it.
+pub struct Names {
+    hosts: Vec<Host>,
+    /// The addresses that have no names for now.
+    pub absent: RefCell<BTreeSet<Ipv4Addr>>,
+}
+
+impl Names {
+    pub fn new(hosts: Vec<Host>) -> Rc<Self> {
+        Rc::new(Self { hosts, absent: RefCell::default() })
+    }
+}
+
 /// What a name under `in-addr.arpa` points to: the first name of that address, in its domain if it has one.
-fn pointer(hosts: &[Host], name: &[u8]) -> Option<Vec<u8>> {
+fn pointer(hosts: &[&Host], name: &[u8]) -> Option<Vec<u8>> {
     let reversed: Ipv4Addr =
         str::from_utf8(name).ok()?.to_ascii_lowercase().strip_suffix(".in-addr.arpa")?.parse().ok()?;
     let (_, domain, names) = hosts.iter().find(|(address, ..)| address.to_bits() == reversed.to_bits().swap_bytes())?;
@@ -27,12 +40,13 @@ fn pointer(hosts: &[Host], name: &[u8]) -> Option<Vec<u8>> {
     (encoded.len() < 256).then_some(encoded)
 }
 
-pub fn answer(hosts: &[Host], query: &[u8]) -> Option<Vec<u8>> {
+pub fn answer(names: &Names, query: &[u8]) -> Option<Vec<u8>> {
+    let hosts = &Vec::from_iter(names.hosts.iter().filter(|(address, ..)| !names.absent.borrow().contains(address)));
     let packet = DnsPacket::new_checked(query).ok().filter(|packet| !packet.flags().contains(DnsFlags::RESPONSE))?;
     let (_, question) = DnsQuestion::parse(packet.payload()).ok()?;
     let labels: Vec<&[u8]> = packet.parse_name(question.name).collect::<Result<_, _>>().ok()?;
     let name = labels.join(&b'.');
-    let is_named = |(_, domain, names): &&Host| {
+    let is_named = |(_, domain, names): &&&Host| {
         let is_domain =
             |rest: &[u8]| rest.strip_prefix(b".").is_some_and(|it| it.eq_ignore_ascii_case(domain.as_bytes()));
         let mut splits = names.iter().filter_map(|own| Some((own.as_bytes(), name.split_at_checked(own.len())?)));

@@ -4,7 +4,7 @@ use crate::{
     Error, IpFamily, Options, Protocol, Ready, SocketId, State, Summary, Sysctls,
     frames::Frames,
     link::Link,
-    names::Host,
+    names::{Host, Names},
     pool::Pool,
     socket::{Claim, Role, Socket},
     tcp::{Tables, grow_receive_buffer},
@@ -35,7 +35,7 @@ pub struct Stack {
     pub(crate) tcp: Tables,
     pub(crate) link: Link,
     pub(crate) events: VecDeque<(SocketId, Ready)>,
-    pub(crate) names: Rc<[Host]>,
+    pub(crate) names: Rc<Names>,
     pub(crate) random: fastrand::Rng,
     pub(crate) buffered_bytes: usize,
     pub(crate) tcp_pool: Pool,
@@ -47,14 +47,14 @@ impl Stack {
     pub fn new(index: u16, names: Vec<String>, seed: u64) -> Self {
         let topology = Topology::new(index, names.len() as u16, seed);
         let hosts = (0..).zip(names).map(|(index, name)| (cluster::member_v4(index), String::new(), [name].into()));
-        Self::on(Link::new(Rc::new(topology.into()), INITIAL), hosts.collect(), seed)
+        Self::on(Link::new(Rc::new(topology.into()), INITIAL), Names::new(hosts.collect()), seed)
     }
 
     /// The same in a cluster whose members have these addresses. It reaches only the `hosts`.
     pub fn with_addresses(index: u16, members: cluster::Given, hosts: Vec<Host>, seed: u64) -> Self {
         let topology = Topology::new(index, members.len() as u16, seed);
         let topology = topology.with_addresses(members, hosts.iter().map(|(address, ..)| *address));
-        Self::on(Link::new(Rc::new(topology.into()), INITIAL), hosts.into(), seed)
+        Self::on(Link::new(Rc::new(topology.into()), INITIAL), Names::new(hosts), seed)
     }
 
     /// Gives a new member's buffers and tracked connections the limits that Linux derives from this much memory.
@@ -71,7 +71,7 @@ impl Stack {
         Ok(Self { sysctls: self.sysctls.inherited(), tcp_pool, udp_pool, ..Self::on(link, self.names.clone(), seed) })
     }
 
-    fn on(link: Link, names: Rc<[Host]>, seed: u64) -> Self {
+    fn on(link: Link, names: Rc<Names>, seed: u64) -> Self {
         let (sysctls, sockets, ports, tcp, events) = Default::default();
         Self {
             sysctls,
@@ -87,6 +87,12 @@ impl Stack {
             tcp_pool: Pool::default(),
             udp_pool: Pool::default(),
         }
+    }
+
+    /// Takes an address's names away, or gives them back.
+    pub fn set_absent(&self, address: core::net::Ipv4Addr, is_absent: bool) {
+        let absent = &mut *self.names.absent.borrow_mut();
+        _ = if is_absent { absent.insert(address) } else { absent.remove(&address) };
     }
 
     /// From here on it draws other ports and sequence numbers than it would have.

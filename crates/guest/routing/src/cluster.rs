@@ -13,6 +13,8 @@ pub(crate) const GATEWAYS: [IpAddr; 2] =
     [IpAddr::V4(Ipv4Addr::new(10, 0, 255, 254)), IpAddr::V6(Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 0xfffe))];
 /// The stack itself answers DNS queries to this address, unless a program has bound it.
 pub const NAME_SERVER: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 53);
+/// Proxies in Compose projects are set up to ask this one.
+pub const DOCKERS_NAME_SERVER: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 11);
 
 /// The IPv4 address of the member with this index.
 pub fn member_v4(index: u16) -> Ipv4Addr {

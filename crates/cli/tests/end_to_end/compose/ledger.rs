@@ -527,3 +527,14 @@ fn only_a_flush_that_needs_the_journal_saves_the_names_of_a_shared_volume() {
         );
     }
 }
+
+#[test]
+fn dockers_name_server_knows_only_the_services_that_have_not_stopped() {
+    let look = "sleep 5; for name in job db; do nslookup -type=a $name 127.0.0.11 >&2 && echo $name || echo -; done";
+    let app = setting_up(&format!("while :; do {look}; done"), json!({}));
+    let scratch =
+        project(json!({"job": service("true", json!({})), "db": service("sleep 1d", json!({})), "app": app}), &[]);
+    let faults = "{at = '7s', kill = 'db'}, {at = '12s', restart = 'app'}, {at = '19s', restart = 'db'}";
+    scratch.ends(&format!("duration = '24s'\nfault = [{faults}]"), "pass", "");
+    assert_eq!(scratch.stdout("e", "app").replace('\n', " "), "- db - - - - - db ");
+}

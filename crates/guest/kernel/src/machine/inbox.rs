@@ -217,6 +217,7 @@ fn obey(message: ToGuest) {
         }
         ToGuest::Start => command::start(),
         ToGuest::Cut { ends, tail } => _ = net::hear_cut(ends, tail),
+        ToGuest::Absent { member, is_absent } => net::set_absent(member, is_absent),
         ToGuest::ListTests => super::service::list_tests(),
         ToGuest::RunTest { id, name } => super::service::run_test(id, name.to_owned()),
         ToGuest::KillTests => super::service::kill_tests(),

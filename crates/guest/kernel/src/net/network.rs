@@ -96,6 +96,14 @@ fn find(id: NamespaceId) -> Option<Rc<Network>> {
     if id == INITIAL { OF_MACHINE.borrow().upgrade() } else { NETWORKS.borrow().get(&id)?.upgrade() }
 }
 
+pub fn set_absent(member: u16, is_absent: bool) {
+    if let Some((network, all)) = find(INITIAL).zip(machine::boot().service.addressing.as_ref()) {
+        for (address, _) in &all.members[usize::from(member)] {
+            network.stack.borrow().set_absent(*address, is_absent);
+        }
+    }
+}
+
 impl Network {
     /// An empty stack on the member's link.
     pub fn of_machine() -> Rc<Self> {
@@ -108,6 +116,7 @@ impl Network {
         };
         let network = Self::new(stack.with_memory(boot.memory_bytes as usize));
         OF_MACHINE.replace(Rc::downgrade(&network));
+        boot.service.absent.iter().for_each(|member| set_absent(*member, true));
         network
     }
 

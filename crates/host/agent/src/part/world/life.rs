@@ -363,7 +363,11 @@ impl World {
 
     pub(super) fn step(&mut self, member: u16, event: Event, now_ns: u64) -> Vec<Stop> {
         self.collect_uptimes(now_ns);
+        let was_absent = self.is_absent(member);
         let ended = self.lives[usize::from(member)].step(event, now_ns);
+        if self.is_absent(member) != was_absent {
+            self.tell_of_absence(member, now_ns);
+        }
         ended.iter().for_each(|stop| self.note_ended(&stop.action, now_ns));
         ended
     }

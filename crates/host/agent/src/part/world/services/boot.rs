@@ -71,6 +71,7 @@ impl World {
         device::Service {
             is_container: true,
             hostname: service.hostname.clone(),
+            absent: self.other_services(index).into_iter().filter(|other| self.is_absent(*other)).collect(),
             mounts,
             owners: service.owners.clone().into_iter().collect(),
             read_only: service.read_only,

@@ -3,6 +3,7 @@
 //! Members' [`News`] reaches all parts at one stop, so each part keeps the same state here, and tells only its own members.
 
 mod boot;
+mod names;
 mod quiet;
 mod recovery;
 mod setup;
