@@ -12,8 +12,11 @@ use lockstep_device::service::News;
 
 const MAX_KEPT: usize = 64;
 
-/// The latest, each with its connection's sending and receiving end.
-static CUTS: Global<RefCell<VecDeque<([u64; 2], Tail)>>> = Global::new(RefCell::new(VecDeque::new()));
+/// With its connection's sending and receiving end.
+type Cut = ([u64; 2], Tail);
+
+/// The latest first.
+static CUTS: Global<RefCell<VecDeque<Cut>>> = Global::new(RefCell::new(VecDeque::new()));
 
 /// Says whether it is new.
 pub fn hear_cut(ends: [u64; 2], tail: &[u8]) -> bool {
