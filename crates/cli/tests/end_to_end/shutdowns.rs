@@ -164,3 +164,22 @@ fn a_fork_or_a_fault_may_come_before_the_news_of_a_reset() {
         assert_eq!(scratch.stdout("episode.a", "db"), "boot\n".repeat(boots), "{fault}");
     }
 }
+
+#[test]
+fn a_reboot_or_a_relaunch_must_start_the_command_again() {
+    let members = member("s", &["sh", "-c", "trap 'sleep 20; exit' TERM; sleep 1d & wait"]) + &judge(99);
+    let scratch = Scratch::new();
+    for (actions, outcome) in
+        [("reboot kill", "incomplete"), ("shutdown relaunch", "incomplete"), ("reboot kill restart", "pass")]
+    {
+        let faults = (1..).zip(actions.split(' ')).map(|(at_s, action)| format!("{{at = '{at_s}s', {action} = 's'}},"));
+        scratch.run(&format!("computing = 'free'\nfault = [{}]\n{members}", String::from_iter(faults)), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], outcome, "{actions}");
+    }
+}
+
+#[test]
+fn a_branchs_reboot_keeps_its_trunk_going() {
+    let faults = "fault = [{at = '7s', shutdown = 'v'}]\nbranch = [{name = 'b', fault = [{at = '15s', reboot = 'v'}]}]";
+    Scratch::new().run(&format!("{faults}\n{}", verdict_member("v", &["sleep", "20"])), &[]).ok();
+}

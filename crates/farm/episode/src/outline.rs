@@ -3,13 +3,20 @@
 use crate::{Action, Branch, Episode, Fault};
 use std::collections::BTreeMap;
 
+impl Action {
+    /// The member whose command it may start again.
+    pub fn started_member(&self) -> Option<u16> {
+        self.member().filter(|_| self.powers_on() || matches!(self, Self::Relaunch { .. } | Self::Wipe(_)))
+    }
+}
+
 impl Episode {
     /// A copy whose size does not grow with its branches' faults. A trunk needs only their names, and to know which
     /// members they may start again, so the first branch has one such fault for each of those, and no branch has others.
     pub fn outline(&self) -> Self {
         let mut restarts = BTreeMap::new();
         for fault in self.branches.iter().flat_map(|branch| &branch.faults) {
-            if let Action::Restart { member, .. } | Action::Relaunch { member } = fault.action {
+            if let Some(member) = fault.action.started_member() {
                 restarts.entry(member).or_insert(fault);
             }
         }

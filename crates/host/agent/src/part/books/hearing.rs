@@ -136,7 +136,7 @@ impl Books {
             }
             FromGuest::Awaits(delay) => self.world.hear_delay(slot, delay),
             FromGuest::Awaited { delay, at_ns } => self.world.hear_end_of_delay(slot, delay, at_ns),
-            FromGuest::Stopped { at_ns } => self.world.hear_stopped(slot, false, at_ns),
+            FromGuest::Stopped { at_ns } => self.world.hear_stopped(slot, at_ns),
             // An honest kernel says so once for each boot.
             FromGuest::WentOff { .. } if std::mem::replace(&mut member.is_going_off, true) => {}
             FromGuest::WentOff { at_ns, resets } => {

@@ -185,6 +185,7 @@ impl World {
             Action::Shutdown(Shutdown { reboots: true, .. }) if was_to_boot == Some(true) => {
                 Effect::Moot("the member was rebooting")
             }
+            Action::Relaunch { .. } if was_to_boot == Some(false) => Effect::Moot("the member was shutting down"),
             // These keep a member from starting, and start it.
             Action::Kill { .. } if life.is_before_start(at_ns) => awaits(Need::Start),
             _ if starts && life.has_completed() && !self.has_tests_in(member.record.index) => {

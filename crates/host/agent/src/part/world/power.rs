@@ -26,7 +26,7 @@ impl World {
         let member = &mut self.members[slot];
         member.record.exit_code.get_or_insert(KILLED_CODE);
         member.power_off(lose_unsynced, at_ns);
-        self.hear_stopped(slot, true, at_ns);
+        self.note_power_off(slot, reboots, at_ns);
         PowerLoss { slot, reboots }
     }
 

@@ -1,7 +1,7 @@
 //! When the episode ends, and how. `docs/episodes.md` has the rules as a table.
 
 use super::{Member, StopReason, World, life::Author};
-use lockstep_episode::{Action, units::format_duration};
+use lockstep_episode::units::format_duration;
 use lockstep_record::{
     Cause, Outcome,
     pending::{self, Claim, Pending, Success},
@@ -134,11 +134,9 @@ impl World {
         let branches = episode.branches.iter().filter(|_| !self.is_branch).flat_map(|branch| &branch.faults);
         let mut actions = self.faults.iter().chain(branches).map(|fault| &fault.action);
         let may_ask = episode.guest_faults || self.control.awaits_caller();
-        let starts =
-            |action: &Action| action.powers_on() || matches!(action, Action::Relaunch { .. } | Action::Wipe(_));
         (may_ask && life.killer().is_some_and(|by| by.asks() || by == Author::Itself))
             || life.shutdown().is_some_and(|(boots, _)| boots)
-            || actions.any(|action| starts(action) && action.member() == Some(index))
+            || actions.any(|action| action.started_member() == Some(index))
     }
 
     /// The verdict members, and what has become of their commands.

@@ -282,13 +282,25 @@ impl World {
         }
     }
 
-    /// A member's processes have all ended, and with `is_off` it has lost power too.
-    pub fn hear_stopped(&mut self, slot: usize, is_off: bool, at_ns: u64) {
+    fn shutdowns(&mut self, slot: usize) -> impl Iterator<Item = &mut Entry> {
         let member = self.members[slot].record.index;
-        let is_its = |entry: &&mut Entry| entry.is_of(member) && matches!(entry.fault.action, Action::Shutdown(_));
-        for entry in self.ledger.entries.iter_mut().filter(is_its) {
-            entry.meet(|need| need == Need::Stop || is_off, at_ns);
-            entry.ended_ns = is_off.then_some(at_ns);
+        self.ledger
+            .entries
+            .iter_mut()
+            .filter(move |it| it.is_of(member) && matches!(it.fault.action, Action::Shutdown(_)))
+    }
+
+    /// A member's processes have all ended.
+    pub fn hear_stopped(&mut self, slot: usize, at_ns: u64) {
+        self.shutdowns(slot).for_each(|entry| entry.meet(|need| need == Need::Stop, at_ns));
+    }
+
+    /// A reboot that another fault has cut short still needs a boot.
+    pub(in super::super) fn note_power_off(&mut self, slot: usize, boots: bool, at_ns: u64) {
+        let is_asked = self.life(self.members[slot].record.index).killer().is_some_and(Author::asks);
+        for entry in self.shutdowns(slot) {
+            entry.meet(|need| need == Need::Stop || boots || is_asked, at_ns);
+            entry.ended_ns = (!entry.is_untouched()).then_some(at_ns);
         }
     }
 
