@@ -178,6 +178,8 @@ pub(super) fn set_fault(fault: DiskFault) {
     }
     REQUESTS.busy_until_ns.update(|until_ns| until_ns.min(last_ns));
     REQUESTS.slow_until_ns.update(|until_ns| until_ns.min(last_ns));
+    // What was due before is none of this fault's.
+    REQUESTS.untold.iter().for_each(|untold| untold.set(0));
     durability::set_fault(fault);
     REQUESTS.untold.iter().for_each(|untold| untold.set(u8::MAX));
 }

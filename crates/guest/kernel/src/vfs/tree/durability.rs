@@ -15,11 +15,11 @@ use crate::{
     entropy, machine,
     mm::{Extent, pages_around},
     prelude::*,
-    sched::{NEVER, clock},
+    sched::{NEVER, Timer, clock, off_the_clock},
     system::tuned,
     time::SECOND_NS,
 };
-use core::ops::Range;
+use core::{cell::LazyCell, ops::Range};
 use lockstep_device::{DiskFault, DiskRequest};
 
 /// In the last part of [`expire_ns`], a file's write-back may have begun.
@@ -191,6 +191,23 @@ pub fn set_fault(fault: DiskFault) {
         flushes::finish(flushes::count());
         set_frozen(DISK.is_frozen.get());
     }
+    IS_WATCHED.set(fault.failing_writes > 0 && !fault.is_stalled);
+    WATCH.set(if fault.is_stalled { aged_ns() } else { NEVER });
+    expect_work_at(NEVER);
+}
+
+/// Write-back is lazy, but a fault must be known to have met it in time. So the member wakes for it, until one has.
+static IS_WATCHED: Global<Cell<bool>> = Global::new(Cell::new(false));
+static WATCH: Global<LazyCell<Timer>> = Global::new(LazyCell::new(|| {
+    Timer::new(|| match DISK.is_stalled.get() {
+        true if aged_ns() != NEVER => machine::note_disk_use(DiskRequest::Change),
+        _ => off_the_clock(catch_up),
+    })
+}));
+
+/// When the oldest change is written by itself, in cluster time.
+fn aged_ns() -> u64 {
+    disk_clock::to_cluster_ns(journal::due_ns().unwrap_or(NEVER).min(first_due_ns()))
 }
 
 pub fn set_frozen(is_frozen: bool) {
@@ -229,6 +246,7 @@ pub(super) fn require_power() -> Result<()> {
 
 /// Draws whether the disk fails one request.
 pub(super) fn fails() -> bool {
+    IS_WATCHED.set(false);
     machine::note_disk_use(DiskRequest::Change);
     entropy::happens(DISK.fail_ppm.get())
 }
@@ -246,6 +264,9 @@ pub(super) fn prepare(inode: &Inode) -> bool {
 /// It takes a cluster time.
 pub(super) fn expect_work_at(time_ns: u64) {
     DISK.next_work_ns.update(|next_ns| next_ns.min(time_ns));
+    if IS_WATCHED.get() {
+        WATCH.set(DISK.next_work_ns.get().max(clock::now()));
+    }
 }
 
 /// Does what the disk would have done by now. Stores through mappings are unseen, so it is also called after each system call.
@@ -266,8 +287,8 @@ fn do_due_work() {
         });
     }
     finish_what_is_due();
-    let aged_ns = disk_clock::to_cluster_ns(journal::due_ns().unwrap_or(NEVER).min(first_due_ns()));
-    DISK.next_work_ns.set(flushes::due_ns().unwrap_or(NEVER).min(aged_ns));
+    DISK.next_work_ns.set(aged_ns());
+    expect_work_at(flushes::due_ns().unwrap_or(NEVER));
 }
 
 fn finish_what_is_due() {
