@@ -538,3 +538,10 @@ fn dockers_name_server_knows_only_the_services_that_have_not_stopped() {
     scratch.ends(&format!("duration = '24s'\nfault = [{faults}]"), "pass", "");
     assert_eq!(scratch.stdout("e", "app").replace('\n', " "), "- db - - - - - db ");
 }
+
+#[test]
+fn no_callers_command_outlives_a_services_restart() {
+    let driver = service("sleep 1; /run/lockstep/exec db sleep 30 || exit 0; false", json!({}));
+    let services = json!({"db": service("sleep 10", json!({"restart": "always"})), "driver": driver});
+    project(services, &[]).ends("fork_at = '0s'\nguest_faults = true\nservice.driver.verdict = true", "pass", "");
+}

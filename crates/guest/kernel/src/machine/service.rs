@@ -54,8 +54,14 @@ pub(super) fn power_on() {
 }
 
 /// Docker keeps nothing in memory from one start of a container to the next.
+pub(super) fn starts_anew() -> bool {
+    HAS_STARTED.get() && power::boot().service.is_container && !is_mounting()
+}
+
 pub(super) fn prepare_start() {
-    if HAS_STARTED.replace(true) && power::boot().service.is_container && !is_mounting() {
+    let is_anew = starts_anew();
+    HAS_STARTED.set(true);
+    if is_anew {
         ns::renew_for_container();
         crate::cgroup::renew_for_container();
         HAS_SYSCTLS.set(false);
