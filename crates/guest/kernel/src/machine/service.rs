@@ -267,7 +267,7 @@ pub(super) fn run_test(id: u32, name: String) {
             let is_its_own = TESTS
                 .borrow_mut()
                 .remove(&id)
-                .is_some_and(|pid| code != 0 || !super::signal_faults::may_have_cut_short(pid))
+                .is_some_and(|pid| code != 0 || !super::signal_faults::may_have_cut_short(pid.id()))
                 && command::run() == run
                 && !super::shutdown::has_begun()
                 && !super::signal_faults::explain(code);

@@ -21,7 +21,7 @@ use lockstep_device::{
 const SHUTDOWN_NS: u64 = 90_000_000_000;
 /// A process reacts to a signal within this time, even if it looks only once a second.
 const PROMPT_NS: u64 = 2_000_000_000;
-const ASKING_FOR_AN_END: [u32; 4] = [SIGTERM, SIGINT, SIGQUIT, SIGKILL];
+pub(super) const ASKING_FOR_AN_END: [u32; 4] = [SIGTERM, SIGINT, SIGQUIT, SIGKILL];
 /// A code is passed on within this time.
 const PASSED_ON_NS: u64 = 1_000_000_000;
 
