@@ -310,3 +310,10 @@ fn a_write_back_meets_the_fault_of_its_own_time_and_an_overwrite_meets_a_full_di
         assert_eq!(scratch.report("episode")["outcome"], outcome, "{faults}");
     }
 }
+
+#[test]
+fn a_member_that_is_frozen_from_its_start_has_not_started() {
+    let (scratch, members) = (Scratch::new(), member("s", &["false"]) + &verdict_member("v", &["sleep", "9"]));
+    scratch.run(&format!("fault = [{{at = '0s', freeze = 's'}}]\n{members}"), &[]).exits(1);
+    assert!(scratch.report("episode")["reason"].to_string().contains("before s had started"));
+}

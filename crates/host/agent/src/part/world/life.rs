@@ -291,6 +291,12 @@ impl Life {
         self.launch_ns.is_some_and(|launch_ns| launch_ns <= now_ns)
     }
 
+    pub fn is_frozen_since_launch(&self) -> bool {
+        self.stops
+            .iter()
+            .any(|stop| matches!(stop.action, Action::Freeze { .. }) && Some(stop.origin.0) <= self.launch_ns)
+    }
+
     /// A power loss at the very time of its start comes first.
     pub fn is_before_start(&self, now_ns: u64) -> bool {
         matches!(self.machine, Machine::Due { start_ns } if start_ns >= now_ns)

@@ -66,7 +66,7 @@ impl World {
         let (life, spec) = (self.life(member), &self.plan.episode.members[usize::from(member)]);
         let is_kept_off = matches!(life.machine(), Machine::Off { by } if by > Author::Draw);
         let waiver = self.waiver_of_format().or(is_kept_off.then_some(Waiver::KeptOff));
-        if spec.verdict || self.has_started(member, done_ns) || waiver.is_some() {
+        if spec.verdict || self.has_started(member, done_ns) && !life.is_frozen_since_launch() || waiver.is_some() {
             return None;
         }
         let why = match life.command() {
