@@ -443,7 +443,7 @@ fn a_job_may_leave_a_helper_behind_but_no_server() {
         "while sleep 1; do :; done & sleep 5",
         "(sleep 60; kill $$) & sleep 0.1; kill $!",
         "(trap 'sleep 9' TERM; nc -l -p 80 & wait) & sleep 2; kill $!",
-        "echo last | (sleep 1; cat) &",
+        "echo last | (sleep 1; cat) & sleep 0.1",
     ];
     let services = (0..).zip(jobs).map(|(nth, script)| (format!("job{nth}"), service(script, json!({}))));
     project(services.collect(), &[]).ends("", "pass", "");
@@ -480,9 +480,12 @@ fn a_service_that_a_signal_ends_excuses_its_clients_until_a_quiet_spell_starts_i
     let db = |stop_s: u8| setting_up(&format!("httpd; trap 'sleep {stop_s}; exit 0' TERM; sleep 1d & wait"), json!({}));
     let app = service("while echo | nc db 80; do sleep 5; done; exit 1", json!({"restart": "on-failure"}));
     project(json!({"db": db(0), "app": app}), &[]).ends(&term.replace("99s", "5m"), "pass", "");
-    let services = json!({"db": db(99), "w": service("sleep 1d", with_tests("t", json!({})))});
-    project(services, &[(DRIVER, "sleep 60"), ("t/main/eventually_x", "sleep 30; echo | nc db 80")])
-        .ends(&term, "pass", "");
+    let services = json!({"db": db(10), "w": service("sleep 1d", with_tests("t", json!({})))});
+    project(services, &[(DRIVER, "sleep 60"), ("t/main/eventually_x", "sleep 30; echo | nc db 80")]).ends(
+        &term.replace("5s", "95s"),
+        "pass",
+        "",
+    );
 }
 
 fn with_template(scripts: &[(&str, &str)]) -> Scratch {
@@ -520,7 +523,7 @@ fn only_a_flush_that_needs_the_journal_saves_the_names_of_a_shared_volume() {
         ("echo 2 1<> log; sync log", "pass"),
         ("sync .", "pass"),
     ] {
-        sharing(&format!("cd /v; echo 1 > log; sync; mkdir new; {flush}")).ends(
+        sharing(&format!("cd /v; echo 1 > log; sync; mkdir -p new; {flush}")).ends(
             &after_5s("restart = 'db'"),
             outcome,
             "",
