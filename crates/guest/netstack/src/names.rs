@@ -17,7 +17,7 @@ pub type Host = (Ipv4Addr, String, Vec<String>);
 /// All of a member's namespaces share it.
 pub struct Names {
     hosts: Vec<Host>,
-    /// The addresses that have no names for now.
+    /// The addresses to which no name leads for now.
     pub absent: RefCell<BTreeSet<Ipv4Addr>>,
 }
 
@@ -28,7 +28,7 @@ impl Names {
 }
 
 /// What a name under `in-addr.arpa` points to: the first name of that address, in its domain if it has one.
-fn pointer(hosts: &[&Host], name: &[u8]) -> Option<Vec<u8>> {
+fn pointer(hosts: &[Host], name: &[u8]) -> Option<Vec<u8>> {
     let reversed: Ipv4Addr =
         str::from_utf8(name).ok()?.to_ascii_lowercase().strip_suffix(".in-addr.arpa")?.parse().ok()?;
     let (_, domain, names) = hosts.iter().find(|(address, ..)| address.to_bits() == reversed.to_bits().swap_bytes())?;
@@ -41,18 +41,23 @@ fn pointer(hosts: &[&Host], name: &[u8]) -> Option<Vec<u8>> {
 }
 
 pub fn answer(names: &Names, query: &[u8]) -> Option<Vec<u8>> {
-    let hosts = &Vec::from_iter(names.hosts.iter().filter(|(address, ..)| !names.absent.borrow().contains(address)));
+    let (hosts, absent) = (&names.hosts, names.absent.borrow());
     let packet = DnsPacket::new_checked(query).ok().filter(|packet| !packet.flags().contains(DnsFlags::RESPONSE))?;
     let (_, question) = DnsQuestion::parse(packet.payload()).ok()?;
     let labels: Vec<&[u8]> = packet.parse_name(question.name).collect::<Result<_, _>>().ok()?;
     let name = labels.join(&b'.');
-    let is_named = |(_, domain, names): &&&Host| {
+    let is_named = |(_, domain, names): &&Host| {
         let is_domain =
             |rest: &[u8]| rest.strip_prefix(b".").is_some_and(|it| it.eq_ignore_ascii_case(domain.as_bytes()));
         let mut splits = names.iter().filter_map(|own| Some((own.as_bytes(), name.split_at_checked(own.len())?)));
         splits.any(|(own, (first, rest))| first.eq_ignore_ascii_case(own) && (rest.is_empty() || is_domain(rest)))
     };
-    let named = hosts.iter().filter(is_named).map(|(address, ..)| *address).take(MAX_ADDRESSES);
+    let named = hosts
+        .iter()
+        .filter(is_named)
+        .map(|(address, ..)| *address)
+        .filter(|it| !absent.contains(it))
+        .take(MAX_ADDRESSES);
     let (kind, pointer) = (u16::from(question.type_), pointer(hosts, &name));
     let outcome = if named.clone().count() > 0 || pointer.is_some() { 0 } else { NO_SUCH_NAME };
     let addresses = named.filter(|_| question.type_ == DnsQueryType::A).map(|address| address.octets().to_vec());

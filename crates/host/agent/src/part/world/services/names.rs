@@ -11,7 +11,7 @@ impl World {
     pub(in super::super) fn is_absent(&self, member: u16) -> bool {
         let (episode, life) = (&self.plan.episode, self.life(member));
         let is_off = matches!(life.machine(), Machine::Off { .. });
-        (is_off || !matches!(life.command(), Command::Held | Command::Running { .. }))
+        (is_off || matches!(life.command(), Command::Exited { .. } | Command::Killed { .. }))
             && episode.members[usize::from(member)].service.is_some()
             && episode.upgraded_from.is_none()
     }
