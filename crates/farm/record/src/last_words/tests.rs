@@ -165,8 +165,8 @@ fn an_error_keeps_its_whole_chain_and_a_time_out_of_go_1_20_its_test() {
 
 #[test]
 fn jest_names_each_test_that_failed() {
-    let unequal = "store › keeps writes | expect(received).toBe(expected) // Object.is equality";
-    assert_eq!(sample!("jest"), ["store › elects | no leader", unequal]);
+    let unequal = "store › keeps writes | expect(received).toBe(expected) // Object.is equality | a.test.js:1";
+    assert_eq!(sample!("jest"), ["store › elects | no leader | a.test.js:1", unequal]);
 }
 
 #[test]
@@ -225,7 +225,7 @@ fn junit_and_tap_name_each_test_that_failed() {
     let lost = "lost(shop.KvTest) | java.lang.AssertionError: writes expected:<3> but was:<2> | KvTest.java:4";
     let cause = "Caused by: java.lang.ArrayIndexOutOfBoundsException: Index 1 out of bounds for length 0";
     assert_eq!(sample!("junit4"), [lost, &format!("read(shop.KvTest) | {cause} | KvTest.java:5")]);
-    assert_eq!(sample!("tap"), ["keeps writes | 'lost 3'"]);
+    assert_eq!(sample!("tap"), ["keeps writes | 'lost 3' | t.js:1"]);
 }
 
 /// These samples are written from the formats, and not taken from runs.
