@@ -4,7 +4,7 @@
 use super::{
     BYTES_KEPT, Complaint,
     ending::{Ending, is_summary},
-    traces::{PythonFrames, place},
+    traces::{PythonFrames, place, place_of_script_frame},
     wrappers::{RAISED_FROM, begins_group},
 };
 use std::collections::{BTreeMap, HashMap};
@@ -40,6 +40,8 @@ enum Report {
     GoogleTest,
     /// The first line that begins so, once it is trimmed.
     LineAfter(&'static str),
+    /// After that line, the first frame of a script of its own.
+    ScriptFrames,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -173,7 +175,7 @@ impl Runners {
     fn follow(&mut self, line: &str) {
         let Some((test, mut report)) = self.about.take() else { return };
         let rest = line.trim_start();
-        if matches!(report, Report::Pytest(..)) && begins_group(line) {
+        if matches!(report, Report::Pytest(..)) && (begins_group(line) || line.starts_with("Traceback (most")) {
             report = Report::Trace(Box::default());
         }
         match &mut report {
@@ -204,9 +206,18 @@ impl Runners {
             Report::LineAfter(opening) => match rest.strip_prefix(*opening) {
                 // YAML gives a long text on the lines that follow.
                 Some("|-" | "|" | ">-") => *opening = "",
-                Some(message) => return self.note(&test, |note| message.clone_into(&mut note.message)),
+                Some(message) => {
+                    self.note(&test, |note| message.clone_into(&mut note.message));
+                    report = Report::ScriptFrames;
+                }
                 None => {}
             },
+            Report::ScriptFrames if rest.len() == line.len() => return,
+            Report::ScriptFrames => {
+                if let place @ Some(_) = place_of_script_frame(rest) {
+                    return self.note(&test, |note| note.place = place);
+                }
+            }
         }
         self.about = Some((test, report));
     }

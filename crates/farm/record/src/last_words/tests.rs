@@ -431,3 +431,10 @@ fn a_crash_of_redis_has_its_cause() {
         assert_eq!(read([&logged, "Suspect RAM?"]), [format!("{cause} ... Suspect RAM?{place}")]);
     }
 }
+
+#[test]
+fn pytests_native_traceback_has_its_message_and_its_place() {
+    let traceback = include_str!("samples/python.txt").lines();
+    let lines = ["= FAILURES =", "_ test_a _"].into_iter().chain(traceback).chain(["= 1 failed in 0.1s ="]);
+    assert_eq!(read(lines), [format!("test_a | {}", sample!("python")[0])]);
+}

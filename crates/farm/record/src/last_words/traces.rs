@@ -27,6 +27,13 @@ pub fn place_of_frame(line: &str) -> Option<String> {
     place(call.rsplit('(').next()?).filter(|_| is_own)
 }
 
+/// That of a frame of Node.js, which has a line and a column. TAP leaves out its `at`.
+pub fn place_of_script_frame(call: &str) -> Option<String> {
+    let path = call.trim_end_matches(')').rsplit(['(', ' ']).next()?.trim_start_matches("file://");
+    let is_frame = path.rsplit(':').take(2).all(|number| number.parse::<u32>().is_ok());
+    place(path).filter(|_| is_frame && !path.contains("node_modules/"))
+}
+
 /// Python prints the innermost last, and then the exception.
 pub fn place_of_python_frame(line: &str) -> Option<String> {
     let (path, rest) = line.strip_prefix("  File \"")?.split_once("\", line ")?;

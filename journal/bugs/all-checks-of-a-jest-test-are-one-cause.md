@@ -1,0 +1,15 @@
+# All checks of a Jest test were one cause
+
+**Found by** a model that tested searches and findings. 9b1f49ad had it too.
+
+**How it showed.** Under Jest and Node.js's TAP, a failure had only its matcher's stock words, so another check of the same test was not new. `pytest --tb=native` gave neither message nor place.
+
+**Cause.** Those reports were read only as far as their first line.
+
+**Fix.** The first frame outside `node_modules` gives the place. A native traceback is read as any other of Python's.
+
+**Test.** `jest_names_each_test_that_failed`, `junit_and_tap_name_each_test_that_failed` and `pytests_native_traceback_has_its_message_and_its_place`.
+
+**Cost.** Such a failure is new once.
+
+**What is left.** Two such checks of one file are told apart when both fail in one batch. From one night to the next, one can pass for [a line that has moved](other-assert-of-an-unchanged-driver-is-not-new.md).
