@@ -1,6 +1,7 @@
 //! Searches that go by the edges of instrumented programs.
 
-use crate::support::{Farm, programs::program_episode, repository};
+use crate::support::{Farm, Scratch, programs::program_episode, repository};
+use lockstep_voidstar::{LOG_OFFSET, MAP_BYTES, MAP_KEY, MODULE_KEY};
 use serde_json::{Value, json};
 
 /// Searches `programs/gates.c`, which a blind branch would crash once in 17 million, and gives its coverage by file, and what it printed.
@@ -45,4 +46,25 @@ fn a_search_counts_an_edge_for_each_gate_that_it_passed() {
 fn so_do_the_calls_of_an_instrumentor() {
     let files = json!({"first.go": {"reached": 1, "edges": 1}, "last.go": {"reached": 1, "edges": 2}});
     assert_eq!(search_gates("-DNOTIFY").0, files);
+}
+
+/// A turn may end between the two steps of logging an edge. This program takes them itself, and sleeps there.
+#[test]
+fn an_edge_counts_though_its_thread_was_stopped_as_it_logged_it() {
+    let source = format!(
+        "long syscall(long, ...), sleep(int), *mmap(long, long, int, int, long, long);
+        int main(void) {{
+            long *map = mmap(0, {MAP_BYTES}, 3, 1, syscall(184, {MAP_KEY}L), 0);
+            long first = syscall(184, {MODULE_KEY}L, 3L, \"gates\", 0L);
+            map[0] = 1;
+            sleep(9);
+            map[{LOG_OFFSET} / 8] = 1 << 24 | first;
+            return 1;
+        }}"
+    );
+    let scratch = Scratch::new();
+    scratch.write("program.c", source).shell("cc -o program program.c");
+    scratch.write("e.toml", program_episode("1h", &[]) + "[[sweep]]\nactions = []");
+    let said = scratch.find_failure("e.toml", &[]).stdout;
+    assert!(said.lines().any(|line| line.contains(": 1 of ") && line.ends_with("edges reached")), "{said}");
 }

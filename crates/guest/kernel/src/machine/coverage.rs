@@ -7,12 +7,15 @@ use lockstep_voidstar::{LOG_OFFSET, MAP_BYTES, MAX_EDGES, MAX_HITS_LOGGED};
 
 /// A fork comes a nanosecond after its sign, and must come before the call that is being served.
 const LEAD_NS: u64 = 2;
+const MAX_UNWRITTEN: usize = 16;
 
 /// It outlasts a power loss, so only what is new to the member is logged.
 static MAP: Global<RefCell<Option<Rc<OpenFile>>>> = Global::new(RefCell::new(None));
 /// The first edge of each, by its name and size. A guard of zero is off, so no edge has that number.
 static MODULES: Global<RefCell<BTreeMap<(String, u64), u64>>> = Global::new(RefCell::new(BTreeMap::new()));
 static SENT: Global<Cell<u64>> = Global::new(Cell::new(0));
+/// The places of the latest entries that had been counted and not yet written. Their threads may have been killed since.
+static UNWRITTEN: Global<RefCell<Vec<u64>>> = Global::new(RefCell::new(Vec::new()));
 static DRAWN_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 pub fn open_map(thread: &Thread) -> Result {
@@ -61,9 +64,15 @@ fn send_from(map: &Rc<OpenFile>) {
     let mut logged = 0u64;
     read(0, logged.as_mut_bytes());
     let sent = SENT.replace(logged.clamp(SENT.get(), MAX_HITS_LOGGED));
-    let mut log = vec![0; 8 * (SENT.get() - sent) as usize];
-    read(LOG_OFFSET + 8 * sent, &mut log);
+    let awaited = UNWRITTEN.take();
+    let mut log = vec![0u64; awaited.len() + (SENT.get() - sent) as usize];
+    awaited.iter().zip(&mut log).for_each(|(nth, entry)| _ = read(LOG_OFFSET + 8 * nth, entry.as_mut_bytes()));
+    read(LOG_OFFSET + 8 * sent, log[awaited.len()..].as_mut_bytes());
+    let places = awaited.into_iter().chain(sent..).zip(&log);
+    let mut unwritten = Vec::from_iter(places.filter(|(_, entry)| **entry == 0).map(|(nth, _)| nth));
+    UNWRITTEN.replace(unwritten.split_off(unwritten.len().saturating_sub(MAX_UNWRITTEN)));
+    log.retain(|entry| *entry != 0);
     // A program runs first and pays afterwards, so the clock may still stand at the draw that led to these.
     let (at_ns, drawn_ns) = (stamp_ns().max(DRAWN_NS.get() + LEAD_NS), DRAWN_NS.get());
-    log.chunks(MAX_CHUNK_BYTES).for_each(|bytes| outbox::send(&FromGuest::Hits { at_ns, drawn_ns, bytes }));
+    log.as_bytes().chunks(MAX_CHUNK_BYTES).for_each(|bytes| outbox::send(&FromGuest::Hits { at_ns, drawn_ns, bytes }));
 }
