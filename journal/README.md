@@ -152,6 +152,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [One reader for every archive](one-archive-reader.md)
 - [What one caller may hold](one-caller-against-all.md)
 - [Leads about the store that were run, or left](leads-of-the-store.md)
+- [Knocking at an agent's address](knocking.md)
+- [Stalled callers on every route](stalled-callers-on-every-route.md)
 
 ## Interfaces
 
@@ -203,3 +205,4 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [How the outside check knows that a branch is untried](untried-in-the-check.md)
 - [Tests on a starved machine](tests-on-a-starved-machine.md)
 - [The tests that went with etcd](tests-that-went-with-etcd.md)
+- [Whether busy programs replay](busy-replays.md)

@@ -17,9 +17,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [agent-ignores-its-memory-limit](agent-ignores-its-memory-limit.md) | An agent did not see its own control group's limit | mended |
 | [agent-keeps-freed-memory](agent-keeps-freed-memory.md) | Idle agents kept 75 to 110 MiB that they had freed | mended |
 | [agent-on-0.0.0.0-advertises-an-ipv6-address](agent-on-0.0.0.0-advertises-an-ipv6-address.md) | An agent on 0.0.0.0 advertised an IPv6 address | mended |
-| [agent-that-starts-in-a-shortage-of-disk-gives-up](agent-that-starts-in-a-shortage-of-disk-gives-up.md) | An agent that first starts in a shortage of disk gives good episodes up | open |
+| [agent-that-starts-in-a-shortage-of-disk-gives-up](agent-that-starts-in-a-shortage-of-disk-gives-up.md) | An agent that first starts in a shortage of disk gives good episodes up | mended |
 | [agent-upgraded-first-stays-down](agent-upgraded-first-stays-down.md) | An agent that was upgraded before its controller stayed down | mended |
 | [aio-ring-never-shows-a-completion](aio-ring-never-shows-a-completion.md) | The ring of an AIO context never showed a completion | mended |
+| [all-checks-of-a-jest-test-are-one-cause](all-checks-of-a-jest-test-are-one-cause.md) | All checks of a Jest test were one cause | mended |
 | [altered-upload-is-never-replaced](altered-upload-is-never-replaced.md) | An altered upload was never replaced by a good one | mended |
 | [api-counts-untried-branches-as-passed](api-counts-untried-branches-as-passed.md) | The API counted untried branches as passed | mended |
 | [api-ignores-unknown-query-and-body](api-ignores-unknown-query-and-body.md) | The API ignored queries and bodies where it took none | mended |
@@ -60,6 +61,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [branch-with-many-faults-cannot-be-replayed](branch-with-many-faults-cannot-be-replayed.md) | A branch with many faults could not be replayed | mended |
 | [branches-draw-the-same-ports](branches-draw-the-same-ports.md) | Every branch drew the same ports | mended |
 | [branches-escape-memory-cap](branches-escape-memory-cap.md) | Forked branches passed over their memory cap | mended |
+| [branchs-reboot-does-not-keep-its-trunk-going](branchs-reboot-does-not-keep-its-trunk-going.md) | A branch's `reboot` did not keep its trunk going | mended |
 | [bridge-mode-joins-the-projects-network](bridge-mode-joins-the-projects-network.md) | `network_mode: bridge` put a service on the project's network | mended |
 | [brief-collect-deletes-a-whole-copy-of-the-same-run](brief-collect-deletes-a-whole-copy-of-the-same-run.md) | `collect --brief` deleted a whole copy of the same run | mended |
 | [brief-cut-between-agents-loses-episodes](brief-cut-between-agents-loses-episodes.md) | A cut of 3 s between agents failed the whole queue of spread episodes | mended |
@@ -76,6 +78,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [callers-spread-cluster-stops-every-batch](callers-spread-cluster-stops-every-batch.md) | One spread cluster from `start` kept every batch waiting | mended |
 | [cancel-before-late-mount-loses-verdicts](cancel-before-late-mount-loses-verdicts.md) | A cancel before a late mount lost every confirmed verdict of the batch | mended |
 | [cancelled-episode-on-a-lost-host-has-no-verdict](cancelled-episode-on-a-lost-host-has-no-verdict.md) | A cancelled episode whose host was lost got no verdict | mended |
+| [cancelled-episode-without-warps-is-called-lost](cancelled-episode-without-warps-is-called-lost.md) | A cancelled episode with no warp log was called lost | mended |
 | [cancelled-thread-skips-destructors](cancelled-thread-skips-destructors.md) | A cancelled thread skipped its destructors | mended |
 | [cancelled-trunk-is-not-counted-as-running](cancelled-trunk-is-not-counted-as-running.md) | A cancelled batch got one more verdict than it had episodes running | mended |
 | [capped-teams-paused-trunks-starve-other-teams](capped-teams-paused-trunks-starve-other-teams.md) | A capped team's paused trunks starved other teams | mended |
@@ -94,10 +97,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cleaned-agent-cache-changes-verdicts](cleaned-agent-cache-changes-verdicts.md) | A cleaner of caches changes verdicts | mended |
 | [cleaned-shelf-gives-member-missing-files](cleaned-shelf-gives-member-missing-files.md) | A partly cleaned shelf gave a member missing files | mended |
 | [cleaner-during-a-download-is-sealed-in](cleaner-during-a-download-is-sealed-in.md) | What a cleaner takes during a download is sealed as whole | mended |
+| [client-of-a-signalled-service-is-a-crash-loop](client-of-a-signalled-service-is-a-crash-loop.md) | The client of a service that a signal had ended was taken for a crash loop | mended |
+| [clock-and-link-faults-that-change-nothing-pass](clock-and-link-faults-that-change-nothing-pass.md) | `clock` and `link` faults that changed nothing passed | mended |
 | [clock-step-makes-two-runs-fail-each-other](clock-step-makes-two-runs-fail-each-other.md) | After a step of the clock, two commands fail each other's clusters | mended |
 | [clone-child-enlarges-its-parents-stack](clone-child-enlarges-its-parents-stack.md) | A `CLONE_VM` child's raised stack limit counted for its parent | mended |
 | [closed-connection-blocks-a-paused-clusters-move](closed-connection-blocks-a-paused-clusters-move.md) | A closed connection blocked the move of a paused cluster | mended |
-| [closed-connection-holds-for-ever](closed-connection-holds-for-ever.md) | A connection that its client has closed holds until its server closes too | open |
+| [closed-connection-holds-for-ever](closed-connection-holds-for-ever.md) | A connection that its client has closed holds until its server closes too | mended |
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | mended |
 | [closed-terminal-kills-leaders-children](closed-terminal-kills-leaders-children.md) | Closing a terminal killed a living leader's children | mended |
 | [closing-connections-stalls-a-cluster-with-many-folders](closing-connections-stalls-a-cluster-with-many-folders.md) | Closing forwarded connections stalls a cluster with many folders | mended |
@@ -133,11 +138,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [corked-tail-waits-for-the-window-probe](corked-tail-waits-for-the-window-probe.md) | A corked tail waits for the window probe | mended |
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | mended |
 | [corrupt-makes-a-cached-read-wait](corrupt-makes-a-cached-read-wait.md) | After a `corrupt`, a cached read waited for a stalled disk | mended |
+| [corrupt-makes-other-names-durable](corrupt-makes-other-names-durable.md) | `corrupt` made unrelated changes durable | mended |
 | [corrupt-misses-the-volume-of-a-service-that-is-off](corrupt-misses-the-volume-of-a-service-that-is-off.md) | `corrupt` missed the volume of a service that was off | mended |
 | [corrupt-of-a-hidden-file-passes](corrupt-of-a-hidden-file-passes.md) | A `corrupt` passed that hit a file beneath a mount | mended |
 | [corrupt-pattern-spares-a-shared-volume-and-passes](corrupt-pattern-spares-a-shared-volume-and-passes.md) | A `corrupt` of own and shared files passes, though it spares the shared | mended |
+| [cp-after-a-restart-gives-an-empty-volume](cp-after-a-restart-gives-an-empty-volume.md) | `cp` just after a restart gave an empty volume | mended |
 | [cp-and-core-panic-on-a-name-that-is-not-utf-8](cp-and-core-panic-on-a-name-that-is-not-utf-8.md) | `cp` and `core` panicked on a name that is not UTF-8 | mended |
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
+| [cp-of-a-frozen-member-changes-the-run](cp-of-a-frozen-member-changes-the-run.md) | `cp` of a frozen member changed the run | mended |
 | [cp-of-a-shared-volume-gives-the-images-old-files](cp-of-a-shared-volume-gives-the-images-old-files.md) | `cp` and `results` of a shared volume gave the image's old files | mended |
 | [cp-of-run-folder-destroys-cluster](cp-of-run-folder-destroys-cluster.md) | `cp` of `/run` panicked the guest's kernel | mended |
 | [cp-replaces-a-pipe-or-device](cp-replaces-a-pipe-or-device.md) | `cp` replaced a pipe, a device or a link with a plain file | mended |
@@ -169,11 +177,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [deep-vfork-chain-outlasts-real-limit](deep-vfork-chain-outlasts-real-limit.md) | A member with a deep chain of `vfork` took minutes to end | mended |
 | [deleted-batchs-name-stays-taken](deleted-batchs-name-stays-taken.md) | A deleted batch's name stayed taken | mended |
 | [deletion-on-its-way-lands-after-a-restore](deletion-on-its-way-lands-after-a-restore.md) | A deletion that was on its way landed after a restore | mended |
-| [deletion-that-is-held-up-outlasts-a-restore](deletion-that-is-held-up-outlasts-a-restore.md) | A deletion that is held up for over half a minute outlasts a restore | open |
+| [deletion-that-is-held-up-outlasts-a-restore](deletion-that-is-held-up-outlasts-a-restore.md) | A deletion that is held up for over half a minute outlasts a restore | mended |
 | [deposed-leader-sets-a-spare-back](deposed-leader-sets-a-spare-back.md) | A deposed leader could overwrite a search's spare snapshot | mended |
+| [disk-fault-that-hits-only-write-back-did-nothing](disk-fault-that-hits-only-write-back-did-nothing.md) | A write-back was credited to the wrong `disk` fault | mended |
 | [disk-fault-with-two-keys-passes-unmet](disk-fault-with-two-keys-passes-unmet.md) | A disk fault passed with one of its keys unmet | mended |
 | [dissolved-connection-gives-a-waiter-its-error](dissolved-connection-gives-a-waiter-its-error.md) | A caller who waited on a dissolved connection took its error | mended |
 | [dissolved-connection-leaves-no-error](dissolved-connection-leaves-no-error.md) | `connect(AF_UNSPEC)` on a TCP socket left no error, and kept its port | mended |
+| [dockers-resolver-address-is-refused](dockers-resolver-address-is-refused.md) | Docker's address for its name server was refused | mended |
 | [doctor-fails-with-a-relative-tmpdir](doctor-fails-with-a-relative-tmpdir.md) | `doctor` failed its trial if `TMPDIR` was relative | mended |
 | [doctor-fails-without-tmpdir](doctor-fails-without-tmpdir.md) | `doctor` gave no finding if `TMPDIR` was missing | mended |
 | [doctor-hangs-with-few-open-files](doctor-hangs-with-few-open-files.md) | `doctor` was silent for four minutes with 256 open files | mended |
@@ -191,8 +201,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | mended |
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
 | [drawn-undoing-ends-a-guests-stop](drawn-undoing-ends-a-guests-stop.md) | The undoing of a drawn stop ended a guest's own | mended |
+| [driver-that-exits-0-for-a-faults-term-passes](driver-that-exits-0-for-a-faults-term-passes.md) | A driver that exited with 0 for a fault's `TERM` passed | mended |
 | [drivers-exec-cuts-output-and-exits-with-0](drivers-exec-cuts-output-and-exits-with-0.md) | A driver's `exec` cut its output and exited with 0 | mended |
 | [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
+| [drivers-exec-outlives-its-services-restart](drivers-exec-outlives-its-services-restart.md) | A driver's command outlived its service's restart | mended |
 | [duration-flag-times-out-where-the-key-passes](duration-flag-times-out-where-the-key-passes.md) | `--duration` timed out where the key passed | mended |
 | [each-munmap-adds-up-all-mappings](each-munmap-adds-up-all-mappings.md) | Each `munmap` added up all of a process's mappings | mended |
 | [each-munmap-lists-every-mapped-file](each-munmap-lists-every-mapped-file.md) | Each `munmap` of a large file listed every mapped file | mended |
@@ -202,8 +214,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [earlier-batches-come-from-no-boots](earlier-batches-come-from-no-boots.md) | An earlier release's batches came from 0 boots | mended |
 | [earlier-release-begins-a-second-farm-once-store-redb-has-gone](earlier-release-begins-a-second-farm-once-store-redb-has-gone.md) | An earlier release began a second farm once `store.redb` had gone | mended |
 | [earlier-restore-takes-a-later-backups-search-findings](earlier-restore-takes-a-later-backups-search-findings.md) | Restoring an earlier backup first took a later one's findings | mended |
+| [edge-is-lost-at-a-turns-end](edge-is-lost-at-a-turns-end.md) | An edge was lost at a turn's end | mended |
 | [edge-triggered-epoll-misses-repeats](edge-triggered-epoll-misses-repeats.md) | Edge-triggered epoll missed Linux's repeats of `EPOLLOUT` | mended |
 | [editing-one-result-spoils-the-others](editing-one-result-spoils-the-others.md) | An edit of one folder's upload spoiled all others | mended |
+| [emergency-remount-flushes-nothing](emergency-remount-flushes-nothing.md) | `u` in `/proc/sysrq-trigger` flushed nothing | mended |
 | [emptied-etcd-forgets-a-farm-with-another-under-its-prefix](emptied-etcd-forgets-a-farm-with-another-under-its-prefix.md) | An emptied etcd forgot a farm if another's prefix was under its own | mended |
 | [empty-etcd-before-late-mount-forgets-the-farm](empty-etcd-before-late-mount-forgets-the-farm.md) | An empty etcd and a late mount together forgot the farm | mended |
 | [empty-etcd-joins-the-leftover-log-of-an-empty-start](empty-etcd-joins-the-leftover-log-of-an-empty-start.md) | An empty etcd joined the leftover log of a start on empty stores | mended |
@@ -244,7 +258,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [exec-refused-with-503-has-run](exec-refused-with-503-has-run.md) | An `exec` that was answered with 503 had run | mended |
 | [exec-streams-refuse-some-pipe-calls](exec-streams-refuse-some-pipe-calls.md) | The streams of `exec` refused some calls that pipes take | mended |
 | [exec-tears-small-writes](exec-tears-small-writes.md) | `exec` tore writes of less than `PIPE_BUF` | mended |
-| [exec-under-su-drops-output](exec-under-su-drops-output.md) | `exec` drops output behind a filter that a daemon shares | open |
+| [exec-under-su-drops-output](exec-under-su-drops-output.md) | `exec` dropped output behind a filter that a daemon shares | mended |
 | [explain-ranks-a-sleeper-first](explain-ranks-a-sleeper-first.md) | `explain` ranked a sleeping member above the one that cost most | mended |
 | [failed-catch-up-empties-etcd](failed-catch-up-empties-etcd.md) | A catch-up from a damaged log emptied etcd | mended |
 | [failed-cluster-clock-goes-back](failed-cluster-clock-goes-back.md) | A cluster that was paused at 500 s was later reported failed at 10 s | mended |
@@ -256,12 +270,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-read-opens-a-prot-none-mapping](failed-read-opens-a-prot-none-mapping.md) | A failed read opened a `PROT_NONE` mapping | mended |
 | [failed-restore-says-untruly-that-it-changed-nothing](failed-restore-says-untruly-that-it-changed-nothing.md) | A restore that failed on a damaged log said untruly that it had changed nothing | mended |
 | [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | mended |
+| [failed-test-command-is-two-findings](failed-test-command-is-two-findings.md) | A failed test command was two findings | mended |
 | [failing-reads-spare-a-shared-volume-and-pass](failing-reads-spare-a-shared-volume-and-pass.md) | Failing reads spare a shared volume, and the run passes | mended |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failure during a shutdown passed | mended |
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
 | [false-assertion-in-a-mounted-file-passes](false-assertion-in-a-mounted-file-passes.md) | A false assertion passed if `sdk.jsonl` was a mount of another file | mended |
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
+| [false-assertion-through-a-fifo-passes](false-assertion-through-a-fifo-passes.md) | A false assertion passed if `sdk.jsonl` was a FIFO, a device or a link to `/dev/stdout` | mended |
 | [false-assertion-through-a-symlink-passes](false-assertion-through-a-symlink-passes.md) | A false assertion passes if `sdk.jsonl` is a link to another name | mended |
 | [farewell-line-splits-one-cause](farewell-line-splits-one-cause.md) | A farewell that only sometimes came split one cause | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
@@ -277,6 +293,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
+| [file-that-began-in-files-never-meets-a-read-fault](file-that-began-in-files-never-meets-a-read-fault.md) | A file that began in `files` or an image never met a fault of reads | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
 | [files-restart-is-taken-for-anothers-undoing](files-restart-is-taken-for-anothers-undoing.md) | A file's `restart` was dropped as the undoing of another's fault | mended |
 | [first-name-of-a-large-folder-costs-all](first-name-of-a-large-folder-costs-all.md) | Reading a folder's first names was charged for all of them | mended |
@@ -313,7 +330,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forward-turns-reset-into-clean-end](forward-turns-reset-into-clean-end.md) | `forward` turned a reset into a clean end | mended |
 | [forwarded-reply-test-fails-by-chance](forwarded-reply-test-fails-by-chance.md) | The test of a forwarded reply failed once | mended |
 | [forwarder-is-slow-to-serve-again](forwarder-is-slow-to-serve-again.md) | A forwarder that had run out of descriptors was slow to serve again | mended |
-| [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file are in no figure | open |
+| [free-computing-counts-no-page-of-code](free-computing-counts-no-page-of-code.md) | With free computing, code is in no figure of memory | open |
+| [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file were in no figure | mended |
 | [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
 | [free-kubeadm-boots-differ](free-kubeadm-boots-differ.md) | With free computing, one seed gave each kubeadm boot another digest | mended |
 | [free-wait-that-counts-its-rounds-differs](free-wait-that-counts-its-rounds-differs.md) | With free computing, a wait that counts its rounds gives another digest each time | open |
@@ -348,6 +366,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [grown-shared-memory-has-no-end](grown-shared-memory-has-no-end.md) | Anonymous shared memory grew with its mapping | mended |
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
 | [half-a-fault-line-behind-a-pipe-is-obeyed](half-a-fault-line-behind-a-pipe-is-obeyed.md) | Half a fault line is obeyed if its killed writer was behind a pipe | mended |
+| [half-a-fault-line-behind-a-socket-is-obeyed](half-a-fault-line-behind-a-socket-is-obeyed.md) | Half a fault line was obeyed behind `grep \| tee` or a socket | mended |
 | [half-written-false-assertion-passes](half-written-false-assertion-passes.md) | A half-written false assertion passed | mended |
 | [halt-spoils-the-right-store-as-it-is-copied-back](halt-spoils-the-right-store-as-it-is-copied-back.md) | A controller's halt spoilt the right store as that was copied back | mended |
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
@@ -387,12 +406,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [images-variable-silently-drops-every-assertion](images-variable-silently-drops-every-assertion.md) | An image's variable dropped every assertion of its member | mended |
 | [included-file-loses-its-own-env](included-file-loses-its-own-env.md) | An included file lost its own `.env` | mended |
 | [inheriting-mutex-is-not-handed-over](inheriting-mutex-is-not-handed-over.md) | A priority-inheriting mutex was not handed over | mended |
+| [init-job-excuses-a-dead-server](init-job-excuses-a-dead-server.md) | An init job excused a server that died at once | mended |
 | [inotify-misses-a-write-that-keeps-its-time](inotify-misses-a-write-that-keeps-its-time.md) | `inotify` missed a write that kept its time | mended |
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
 | [interrupted-collect-mixes-runs-results](interrupted-collect-mixes-runs-results.md) | An interrupted `collect` mixed two runs' results | mended |
 | [interrupted-fork-keeps-its-copies](interrupted-fork-keeps-its-copies.md) | A caller that hung up while the store stalled left its clusters behind | mended |
 | [java-cannot-read-the-input-of-exec](java-cannot-read-the-input-of-exec.md) | Java could not read the input of `exec` | mended |
 | [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | mended |
+| [job-that-leaves-a-helper-is-no-job](job-that-leaves-a-helper-is-no-job.md) | A job that left any process behind was no job | mended |
 | [jobs-limit-is-passed](jobs-limit-is-passed.md) | Searches and sweeps ran more clusters than `--jobs` | mended |
 | [json-flag-gives-text-for-bad-arguments](json-flag-gives-text-for-bad-arguments.md) | With `--json`, a bad argument's error was plain text | mended |
 | [junit-drops-the-tests-of-a-driver-that-did-not-exit](junit-drops-the-tests-of-a-driver-that-did-not-exit.md) | JUnit dropped the tests of a driver that had not exited | mended |
@@ -503,6 +524,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |
 | [mapped-loads-meet-no-disk-fault](mapped-loads-meet-no-disk-fault.md) | Loads through a mapping met no fault of the disk | mended |
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
+| [mapping-on-a-shared-volume-cannot-become-writable](mapping-on-a-shared-volume-cannot-become-writable.md) | A mapping on a shared volume could not be made writable | mended |
+| [member-frozen-from-its-start-never-runs-and-passes](member-frozen-from-its-start-never-runs-and-passes.md) | A member that was frozen from its start never ran, and passed | mended |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
@@ -524,6 +547,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mute-that-matches-a-members-name-hides-its-assertions-in-retry](mute-that-matches-a-members-name-hides-its-assertions-in-retry.md) | A mute that matched a member's name hid its assertions in `search` and `retry` | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
 | [muted-assertion-hides-later-failure](muted-assertion-hides-later-failure.md) | A muted assertion hid every later failure of its branch | mended |
+| [muted-exit-of-a-service-mutes-its-test-commands](muted-exit-of-a-service-mutes-its-test-commands.md) | A mute of a service's exit muted its test commands | mended |
 | [nappers-in-a-control-group-take-seconds](nappers-in-a-control-group-take-seconds.md) | In a control group, many nappers took seconds | mended |
 | [napping-threads-ignore-niceness](napping-threads-ignore-niceness.md) | Threads that napped took the CPU whatever their niceness or weight | mended |
 | [new-batches-starve-an-old-one](new-batches-starve-an-old-one.md) | A stream of new batches starved an old one | mended |
@@ -541,6 +565,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-data-lost-by-late-close-or-rename](old-data-lost-by-late-close-or-rename.md) | A close, rename or removal kept data unsafe past 40 s | mended |
 | [old-drivers-partitions-add-up-after-the-upgrade](old-drivers-partitions-add-up-after-the-upgrade.md) | A stored driver's partitions added up after the upgrade | mended |
 | [old-etcd-before-late-mount-splits-the-log](old-etcd-before-late-mount-splits-the-log.md) | An old etcd and a late mount together gave the log two histories | mended |
+| [old-search-has-no-conclusion](old-search-has-no-conclusion.md) | A search that ended under 9b1f49ad had no conclusion | mended |
 | [old-shelf-keeps-rewritten-links](old-shelf-keeps-rewritten-links.md) | The shelf of 82a61bc went on giving archives with rewritten links | mended |
 | [old-store-that-took-work-after-a-move-serves-on](old-store-that-took-work-after-a-move-serves-on.md) | A moved farm's old store serves on once it has taken work | mended |
 | [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
@@ -560,8 +585,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [opaque-whiteout-makes-no-folder](opaque-whiteout-makes-no-folder.md) | A lone opaque whiteout made no folder | mended |
 | [open-stand-in-has-no-path](open-stand-in-has-no-path.md) | An open stand-in for the assertions' file had no path | mended |
 | [operator-cannot-fork-a-teams-cluster](operator-cannot-fork-a-teams-cluster.md) | The operator could not keep a fork of a team's cluster | mended |
+| [operators-batch-for-a-team-is-called-damaged](operators-batch-for-a-team-is-called-damaged.md) | The operator's batch for a team was called damaged | mended |
 | [operators-open-requests-stop-every-teams-runs](operators-open-requests-stop-every-teams-runs.md) | The operator's open requests stopped every team's runs | mended |
 | [orders-say-that-a-starting-cluster-has-ended](orders-say-that-a-starting-cluster-has-ended.md) | Orders said that a starting cluster had ended | mended |
+| [other-assert-of-an-unchanged-driver-is-not-new](other-assert-of-an-unchanged-driver-is-not-new.md) | Another bare assertion of one file is not new | open |
 | [other-group-starves-a-nicer-thread](other-group-starves-a-nicer-thread.md) | Another group's waiting thread starved a nicer thread | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
 | [other-users-can-read-and-supply-a-shelfs-trunks](other-users-can-read-and-supply-a-shelfs-trunks.md) | Other users could read and supply the trunks on an open shelf | mended |
@@ -573,6 +600,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [overlay-not-flushed-when-namespace-ends](overlay-not-flushed-when-namespace-ends.md) | An overlay that went with its namespace was never flushed | mended |
 | [override-of-a-mount-keeps-read-only](override-of-a-mount-keeps-read-only.md) | An override of a mount kept the old `:ro` | mended |
 | [override-of-a-tmpfs-or-secret-mounts-both](override-of-a-tmpfs-or-secret-mounts-both.md) | An override of a tmpfs or a secret mounted both | mended |
+| [overwrite-does-not-meet-a-full-disk](overwrite-does-not-meet-a-full-disk.md) | An overwrite did not meet a `full` disk | mended |
 | [overwriting-given-file-runs-out-of-memory](overwriting-given-file-runs-out-of-memory.md) | Scattered overwrites of a given file gave a false kill for memory | mended |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | narrowed |
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
@@ -582,6 +610,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [page-search-misses-text-in-a-long-line](page-search-misses-text-in-a-long-line.md) | The page's search missed text in a long line | mended |
 | [page-shows-untested-batches-as-green](page-shows-untested-batches-as-green.md) | The page showed untested and cancelled batches as green | mended |
+| [paged-out-pages-stay](paged-out-pages-stay.md) | `MADV_PAGEOUT` left a file's pages resident and cached | mended |
 | [pages-read-from-a-file-are-in-no-peak](pages-read-from-a-file-are-in-no-peak.md) | Pages that were only read from a mapped file were in no figure of memory | mended |
 | [panic-in-a-task-is-ignored](panic-in-a-task-is-ignored.md) | A panic in one of the leader's tasks was ignored | mended |
 | [passing-500-makes-a-restore-drop-later-work](passing-500-makes-a-restore-drop-later-work.md) | A passing 500 made `restore --as-it-is` drop later work | mended |
@@ -621,6 +650,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [proc-mem-obeys-protections](proc-mem-obeys-protections.md) | `/proc/PID/mem` refused what a mapping's protection refuses | mended |
 | [profile-puts-all-time-on-clock-readings](profile-puts-all-time-on-clock-readings.md) | A profile puts all of a loop's time on its clock readings | open |
 | [protected-results-are-half-deleted](protected-results-are-half-deleted.md) | Results that could not be replaced were half deleted | mended |
+| [proxy-that-closes-a-link-gets-its-host-fenced](proxy-that-closes-a-link-gets-its-host-fenced.md) | A proxy that closed a host's link got the host fenced after 3 s | mended |
 | [proxy-time-out-on-the-lifeline-kills-a-living-exec](proxy-time-out-on-the-lifeline-kills-a-living-exec.md) | A proxy's time-out on the lifeline killed a living `exec` | mended |
 | [proxys-error-ends-a-holds-renewals](proxys-error-ends-a-holds-renewals.md) | One error from a proxy ended a hold's renewals | mended |
 | [proxys-lasting-502-has-no-bound-on-attempts](proxys-lasting-502-has-no-bound-on-attempts.md) | A proxy's lasting 502 had no bound on attempts | mended |
@@ -636,6 +666,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
 | [pytest-misses-a-farm-from-getfixturevalue](pytest-misses-a-farm-from-getfixturevalue.md) | pytest misses a farm from `getfixturevalue` | mended |
 | [pytest-passes-a-broken-assertion-in-a-copy](pytest-passes-a-broken-assertion-in-a-copy.md) | pytest passed a broken assertion in a copy | mended |
+| [pytest-passes-a-crash-loop-beside-any-fault](pytest-passes-a-crash-loop-beside-any-fault.md) | pytest passed a crash loop beside any fault | mended |
 | [pytest-passes-if-a-block-ends-in-an-expected-error](pytest-passes-if-a-block-ends-in-an-expected-error.md) | pytest passed if a block ended in an expected error | mended |
 | [pytest-passes-once-its-forks-host-is-lost](pytest-passes-once-its-forks-host-is-lost.md) | pytest passed once its fork's host was lost | mended |
 | [pytest-passes-once-its-forks-lease-ran-out](pytest-passes-once-its-forks-lease-ran-out.md) | pytest passed once its fork's lease had run out | mended |
@@ -669,6 +700,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-request-that-was-given-up-lands-later](python-request-that-was-given-up-lands-later.md) | A request that the Python client had given up landed later | mended |
 | [python-run-gives-only-the-passes-of-a-killed-command](python-run-gives-only-the-passes-of-a-killed-command.md) | `farm.run` gave only the passes of a command that was killed | mended |
 | [python-run-hides-what-a-suite-skipped](python-run-hides-what-a-suite-skipped.md) | `farm.run` hid what a suite had skipped | mended |
+| [python-sdks-truthy-condition-ends-the-run](python-sdks-truthy-condition-ends-the-run.md) | A truthy condition from Python's SDK ended the run | mended |
 | [python-sends-its-token-in-the-clear](python-sends-its-token-in-the-clear.md) | Python took a remote `http` URL beside an `https` one | mended |
 | [python-start-returns-before-its-until](python-start-returns-before-its-until.md) | `farm.start` returned before its `until` | mended |
 | [python-verdict-in-a-block-has-no-report](python-verdict-in-a-block-has-no-report.md) | A verdict in a Python block came with no report | mended |
@@ -695,17 +727,20 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reason-blames-a-missing-setup-complete](reason-blames-a-missing-setup-complete.md) | A reason blamed a missing `setup_complete` that nothing needed | mended |
 | [reboot-command-always-dies-of-its-own-request](reboot-command-always-dies-of-its-own-request.md) | `reboot` was always killed by the shutdown that it asked for | mended |
 | [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needed `-f` | mended |
+| [reboot-that-a-kill-cuts-short-passes](reboot-that-a-kill-cuts-short-passes.md) | A `reboot` that a `kill` cut short passed | mended |
 | [reboot-that-never-happened-passes](reboot-that-never-happened-passes.md) | A reboot that never happened passed | mended |
 | [rebooted-hosts-are-refused-for-ten-minutes](rebooted-hosts-are-refused-for-ten-minutes.md) | Hosts that rebooted together were refused for ten minutes | mended |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
 | [recordings-of-one-cluster-at-once-failed](recordings-of-one-cluster-at-once-failed.md) | Recordings and saves of one cluster failed if they were asked for at once | mended |
+| [redis-crashes-and-long-messages-are-one-cause](redis-crashes-and-long-messages-are-one-cause.md) | Crashes of Redis, and messages of several lines, were one cause | mended |
 | [refused-cancel-still-takes-its-episodes](refused-cancel-still-takes-its-episodes.md) | A refused cancel still took its episodes | mended |
 | [refused-fault-is-asked-for-twice](refused-fault-is-asked-for-twice.md) | The drivers' library asked twice for a fault that was refused | mended |
 | [refused-rm-exits-0-during-a-change-of-leader](refused-rm-exits-0-during-a-change-of-leader.md) | A refused `rm` exited 0 during a change of leader | mended |
 | [refused-upgrade-locks-out-both-versions](refused-upgrade-locks-out-both-versions.md) | A refused upgrade locked out both versions | mended |
 | [registry-gives-a-later-processors-variant](registry-gives-a-later-processors-variant.md) | A registry gave the variant for a later processor | mended |
+| [relaunch-that-never-starts-its-command-passes](relaunch-that-never-starts-its-command-passes.md) | A `relaunch` that never started its command passed | mended |
 | [removal-is-refused-on-a-full-etcd-after-an-upgrade](removal-is-refused-on-a-full-etcd-after-an-upgrade.md) | A removal was refused on a full etcd after an upgrade | mended |
 | [removal-while-the-log-is-away-is-undone](removal-while-the-log-is-away-is-undone.md) | A removal while the log was away was undone | mended |
 | [removals-side-by-side-fail-on-a-full-etcd](removals-side-by-side-fail-on-a-full-etcd.md) | Removals side by side failed on a full etcd | mended |
@@ -740,14 +775,17 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | mended |
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
+| [restart-policy-starts-a-service-during-its-shutdown](restart-policy-starts-a-service-during-its-shutdown.md) | A restart policy started a service during its shutdown | mended |
+| [restarted-service-keeps-its-changed-hosts-file](restarted-service-keeps-its-changed-hosts-file.md) | A restarted service kept its changed `/etc/hosts` | mended |
 | [restarted-service-keeps-its-network-stack](restarted-service-keeps-its-network-stack.md) | A restarted service kept its network stack | mended |
 | [restarted-service-never-meets-its-stale-pid-file](restarted-service-never-meets-its-stale-pid-file.md) | A restarted service never met its stale pid file | mended |
-| [restarted-services-children-get-new-ids](restarted-services-children-get-new-ids.md) | A restarted service's children get new process ids | open |
+| [restarted-services-children-get-new-ids](restarted-services-children-get-new-ids.md) | A restarted service's children got new process ids | mended |
 | [restore-brings-a-revoked-token-back](restore-brings-a-revoked-token-back.md) | A restore into an empty store brought a revoked token back | mended |
 | [restore-brings-back-a-token-revoked-as-it-began](restore-brings-back-a-token-revoked-as-it-began.md) | A restore brought back a token that was revoked as it began | mended |
 | [restore-destroys-a-cluster-that-has-moved](restore-destroys-a-cluster-that-has-moved.md) | A restore destroyed a cluster that had moved | mended |
 | [restore-gives-queued-branches-a-cancelled-trunks-verdict](restore-gives-queued-branches-a-cancelled-trunks-verdict.md) | A restore gave queued branches a cancelled trunk's verdict | mended |
 | [restore-into-a-folder-sets-back-the-live-farm](restore-into-a-folder-sets-back-the-live-farm.md) | A restore into a folder set back the live farm | mended |
+| [restore-into-a-lost-store-kills-a-cluster-that-has-moved](restore-into-a-lost-store-kills-a-cluster-that-has-moved.md) | A restore of a lost store killed a cluster that had moved | mended |
 | [restore-into-a-new-place-brings-a-revoked-token-back](restore-into-a-new-place-brings-a-revoked-token-back.md) | A restore into a new place brought a revoked token back | mended |
 | [restore-is-refused-after-a-start-on-empty-stores](restore-is-refused-after-a-start-on-empty-stores.md) | A restore was refused if a controller had run on the empty stores first | mended |
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
@@ -789,6 +827,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
+| [retry-says-fixed-of-a-raised-time-out](retry-says-fixed-of-a-raised-time-out.md) | `retry` said `fixed` of a raised time-out | mended |
 | [retry-says-fixed-of-a-regression-behind-a-flaky-test](retry-says-fixed-of-a-regression-behind-a-flaky-test.md) | `retry` missed a regression behind a flaky test | mended |
 | [retry-says-fixed-of-half-a-fix-within-the-searchs-window](retry-says-fixed-of-half-a-fix-within-the-searchs-window.md) | `retry` said `fixed` of programs that it had seen fail | mended |
 | [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | mended |
@@ -796,9 +835,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
+| [revocation-in-a-trial-revokes-the-real-farms-token](revocation-in-a-trial-revokes-the-real-farms-token.md) | A revocation in a trial revoked the real farm's token | mended |
 | [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | mended |
 | [revoked-token-keeps-its-streams-after-an-outage](revoked-token-keeps-its-streams-after-an-outage.md) | A revoked token kept its streams after an outage of the store | mended |
-| [rewriting-a-scattered-mapping-in-a-branch-kills-workers](rewriting-a-scattered-mapping-in-a-branch-kills-workers.md) | Rewriting the file under a scattered private mapping in a branch gets workers killed | open |
+| [rewriting-a-scattered-mapping-in-a-branch-kills-workers](rewriting-a-scattered-mapping-in-a-branch-kills-workers.md) | Rewriting the file under a scattered private mapping in a branch got workers killed | mended |
 | [rewriting-a-scattered-private-mapping-kills-forked-workers](rewriting-a-scattered-private-mapping-kills-forked-workers.md) | Rewriting the file under a scattered private mapping got forked workers killed for memory | mended |
 | [ring-of-three-cuts-nothing-and-passes](ring-of-three-cuts-nothing-and-passes.md) | A ring of three sides cut nothing, and passed | mended |
 | [rm-gives-up-when-its-controller-dies](rm-gives-up-when-its-controller-dies.md) | `rm` gave up when its controller died | mended |
@@ -845,6 +885,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [search-overwrites-anothers-summary](search-overwrites-anothers-summary.md) | A search overwrote another episode's `search.json` | mended |
 | [search-passes-branches-that-ended-before-their-faults](search-passes-branches-that-ended-before-their-faults.md) | A search passed branches that ended before their faults | mended |
 | [search-passes-branches-with-no-fault](search-passes-branches-with-no-fault.md) | A search counted branches that met no fault as passed | mended |
+| [search-passes-though-a-check-never-ran](search-passes-though-a-check-never-ran.md) | A search passed with no word of a check that never ran | mended |
 | [search-passes-unchecked-history](search-passes-unchecked-history.md) | A search counted unchecked branches as passed | mended |
 | [search-with-many-mutes-stalls-the-leader](search-with-many-mutes-stalls-the-leader.md) | A search with many mutes stalled the leader | mended |
 | [searchs-failure-is-new-every-night](searchs-failure-is-new-every-night.md) | A search's failure was new every night | mended |
@@ -858,6 +899,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-try-at-an-upgrade-stops-the-farm](second-try-at-an-upgrade-stops-the-farm.md) | The runbook's way to undo an upgrade stopped the next one | mended |
 | [second-upgrade-drops-verdicts-of-a-running-batch](second-upgrade-drops-verdicts-of-a-running-batch.md) | A second upgrade dropped the verdicts of a running batch | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
+| [seeded-search-takes-other-steps-each-time](seeded-search-takes-other-steps-each-time.md) | A seeded search took other steps each time | mended |
 | [self-check-in-three-streams-sees-a-mark](self-check-in-three-streams-sees-a-mark.md) | A program that checked its code in three streams saw a mark | mended |
 | [self-check-through-a-pointer-spoils-replay](self-check-through-a-pointer-spoils-replay.md) | A self-check that called through a pointer spoiled a replay | mended |
 | [semaphore-among-other-waits-runs-side-by-side](semaphore-among-other-waits-runs-side-by-side.md) | Short jobs under a semaphore ran side by side if their threads also waited for something else | mended |
@@ -865,10 +907,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | mended |
 | [server-that-exits-at-once-passes](server-that-exits-at-once-passes.md) | A Compose run passed whose servers had exited at once | mended |
 | [server-that-its-health-check-ends-passes-as-a-job](server-that-its-health-check-ends-passes-as-a-job.md) | A server that its health check had ended passed as a job | mended |
-| [service-has-no-cgroup-limits-to-read](service-has-no-cgroup-limits-to-read.md) | A service cannot read its limits from its cgroup | open |
+| [service-cannot-signal-its-init](service-cannot-signal-its-init.md) | `kill -CHLD 1` gave `EPERM` in a service | mended |
+| [service-has-no-cgroup-limits-to-read](service-has-no-cgroup-limits-to-read.md) | A service could not read its limits from its cgroup | mended |
 | [service-stopped-by-a-signal-is-never-started-again](service-stopped-by-a-signal-is-never-started-again.md) | A service that a signal had stopped was never started again | mended |
+| [service-that-a-signal-ends-late-stays-down-in-a-quiet-spell](service-that-a-signal-ends-late-stays-down-in-a-quiet-spell.md) | A service that a signal ended late stayed down in a quiet spell | mended |
 | [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | mended |
 | [services-have-no-reverse-names](services-have-no-reverse-names.md) | A service's address led back to no name | mended |
+| [shared-boot-keeps-another-episodes-start-time](shared-boot-keeps-another-episodes-start-time.md) | Episodes that shared a boot were judged by the first one's `start` | mended |
 | [shared-code-reads-the-hosts-counter](shared-code-reads-the-hosts-counter.md) | Code written into a shared, executable mapping read the host's counter | mended |
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
 | [shared-memory-escapes-memory-cap](shared-memory-escapes-memory-cap.md) | Anonymous shared memory escaped the memory cap | mended |
@@ -876,6 +921,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [shared-subpath-through-a-link-mounts-the-link](shared-subpath-through-a-link-mounts-the-link.md) | A `subpath` of a shared volume did not lead through a link | mended |
 | [shared-volume-begins-with-the-wrong-image](shared-volume-begins-with-the-wrong-image.md) | A shared volume began with the wrong image | mended |
 | [shared-volume-gives-stale-data-to-splice](shared-volume-gives-stale-data-to-splice.md) | A shared volume gave stale data to `splice` | mended |
+| [shared-volume-hides-a-missing-folder-flush](shared-volume-hides-a-missing-folder-flush.md) | A shared volume hid a missing flush of a folder | mended |
 | [shared-volume-hides-a-missing-fsync](shared-volume-hides-a-missing-fsync.md) | A shared volume hid a missing `fsync` | mended |
 | [sharer-killed-at-the-start-panics](sharer-killed-at-the-start-panics.md) | A service that shared a volume and was killed at 0 s lost its kernel | mended |
 | [shelf-misses-a-later-mapping-on-tmpfs](shelf-misses-a-later-mapping-on-tmpfs.md) | The shelf missed a later mapping of a file on `tmpfs` | mended |
@@ -925,6 +971,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [small-slips-of-assertions-and-shares](small-slips-of-assertions-and-shares.md) | Mending an assertion's details changed its message, and four small slips more | mended |
 | [small-slips-of-backups-and-tokens](small-slips-of-backups-and-tokens.md) | Small slips of backups and tokens | mended |
 | [small-slips-of-collect-logs-and-python](small-slips-of-collect-logs-and-python.md) | Seven small answers of the clients were short or wrong | mended |
+| [small-slips-of-controllers](small-slips-of-controllers.md) | Small slips of controllers | mended |
 | [small-slips-of-cp-faults-and-fixtures](small-slips-of-cp-faults-and-fixtures.md) | Small slips of `cp`, faults in words, and fixtures | mended |
 | [small-slips-of-hosts](small-slips-of-hosts.md) | Small slips of hosts | mended |
 | [small-slips-of-suites-causes-and-python](small-slips-of-suites-causes-and-python.md) | Small slips of suites, causes and the Python client | mended |
@@ -947,6 +994,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stack-that-was-only-read-is-taken-back](stack-that-was-only-read-is-taken-back.md) | Stack that a program had only read was taken back under `RLIMIT_AS` | mended |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
 | [stale-note-in-the-home-hides-the-one-in-var-tmp](stale-note-in-the-home-hides-the-one-in-var-tmp.md) | A stale note in the home hid the one in `/var/tmp` | mended |
+| [stalled-downloads-fill-an-agents-disk](stalled-downloads-fill-an-agents-disk.md) | One team's stalled downloads filled an agent's disk | mended |
 | [stalled-leader-behind-a-balancer-hangs-commands](stalled-leader-behind-a-balancer-hangs-commands.md) | A leader that stalled behind a balancer hung commands | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
@@ -962,7 +1010,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
 | [static-shell-gets-the-sdks-notice](static-shell-gets-the-sdks-notice.md) | A script got the notice about `get_random()` | mended |
-| [status-in-a-cut-from-the-only-host-fails-its-clusters](status-in-a-cut-from-the-only-host-fails-its-clusters.md) | A `status` during a cut from the only host fails callers' clusters | open |
+| [status-in-a-cut-from-the-only-host-fails-its-clusters](status-in-a-cut-from-the-only-host-fails-its-clusters.md) | A `status` during a cut from the only host fails callers' clusters | mended |
 | [status-omits-ended-clusters-on-store-error](status-omits-ended-clusters-on-store-error.md) | `status` left out ended clusters while the object store failed | mended |
 | [status-or-fault-hangs-as-an-exec-ends](status-or-fault-hangs-as-an-exec-ends.md) | A status or a fault hung as a command ended on a spread cluster | mended |
 | [status-polls-spend-the-reserve-of-a-full-object-disk](status-polls-spend-the-reserve-of-a-full-object-disk.md) | `status` calls used up the reserve of a full object disk | mended |
@@ -971,7 +1019,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stepping-slows-every-warp](stepping-slows-every-warp.md) | Each `resume --until` left a stop on the schedule | mended |
 | [stopped-and-continued-hold-never-ends](stopped-and-continued-hold-never-ends.md) | A `hold` that was stopped and continued as it began never ended | mended |
 | [stopped-command-keeps-the-shelf-locked](stopped-command-keeps-the-shelf-locked.md) | A held lock on the shelf hung every run with a `fork_at` | mended |
-| [stopped-service-still-resolves](stopped-service-still-resolves.md) | A service that has stopped still has its names | open |
+| [stopped-service-still-resolves](stopped-service-still-resolves.md) | A service that had stopped still had its names | mended |
 | [stopped-splice-keeps-its-pipe](stopped-splice-keeps-its-pipe.md) | A stopped `splice` kept its pipe from everyone | mended |
 | [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | mended |
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
@@ -1051,7 +1099,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unused-cache-fills-a-small-disk-for-good](unused-cache-fills-a-small-disk-for-good.md) | An agent's cache never gave way to a full disk | mended |
 | [unused-stack-counts-against-address-limit](unused-stack-counts-against-address-limit.md) | The unused part of the first stack counted against `RLIMIT_AS` | mended |
 | [up-accepts-a-short-token](up-accepts-a-short-token.md) | `up` served other machines under a token of one letter | mended |
-| [up-begins-a-farm-beneath-a-bare-mount-point](up-begins-a-farm-beneath-a-bare-mount-point.md) | `up` begins a new farm beneath a bare mount point if it has no note | open |
+| [up-begins-a-farm-beneath-a-bare-mount-point](up-begins-a-farm-beneath-a-bare-mount-point.md) | `up` begins a new farm beneath a bare mount point if it has no note | mended |
+| [up-begins-a-farm-beneath-a-new-mount-point](up-begins-a-farm-beneath-a-new-mount-point.md) | `up` begins a new farm beneath a mount point that was made anew | open |
 | [up-started-during-its-restore-loses-every-teams-token](up-started-during-its-restore-loses-every-teams-token.md) | An `up` that was started during its restore lost every team's token | mended |
 | [upgrade-on-a-nearly-full-object-disk-locks-out-both-versions](upgrade-on-a-nearly-full-object-disk-locks-out-both-versions.md) | An upgrade on a nearly full object disk locked out both versions | mended |
 | [upgrade-passes-a-queued-branch-whose-fault-never-acted](upgrade-passes-a-queued-branch-whose-fault-never-acted.md) | The upgrade passed a lone drawn branch whose fault never acted | mended |
@@ -1098,11 +1147,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | mended |
 | [wild-stack-index-does-not-crash](wild-stack-index-does-not-crash.md) | A bad index into the stack landed in the guest kernel's heap | mended |
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |
+| [wipe-of-a-service-that-shares-its-log-is-owed](wipe-of-a-service-that-shares-its-log-is-owed.md) | A `wipe` of a service that shares only its log was owed | mended |
 | [wipe-that-spares-a-shared-volume-passes](wipe-that-spares-a-shared-volume-passes.md) | A `wipe` that spared a shared volume passed | mended |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |
 | [work-between-spins-is-left-off-the-clock](work-between-spins-is-left-off-the-clock.md) | Work between two spins was left off the clock | mended |
 | [work-on-an-idle-cpu-makes-a-nice-timer-late](work-on-an-idle-cpu-makes-a-nice-timer-late.md) | Work on an idle CPU made a nice thread's timer late | mended |
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | open |
+| [wrapped-exceptions-are-one-cause](wrapped-exceptions-are-one-cause.md) | Wrapped exceptions were one cause | mended |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
 | [write-back-keeps-stores-past-the-end](write-back-keeps-stores-past-the-end.md) | Stores past a file's end outlasted a write-back | mended |
 | [wrong-date-changes-the-wait-for-a-host](wrong-date-changes-the-wait-for-a-host.md) | A controller's date changed the wait for a lost host | mended |
