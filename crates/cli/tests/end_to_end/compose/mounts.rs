@@ -182,7 +182,7 @@ fn volumes_are_reached_only_through_their_mounts() {
 
 #[test]
 fn a_mounted_folder_hides_none_of_the_files_that_a_container_is_given() {
-    let script = "sleep 1; ping -c 1 a > /dev/null; grep -q localhost /etc/hosts; test -x $ANTITHESIS_STOP_FAULTS; cat /etc/hostname";
+    let script = "sleep 1; ping -c 1 a > /dev/null; grep -q localhost /etc/hosts; test -x $ANTITHESIS_STOP_FAULTS; cat /etc/hostname; sleep 60";
     let all = [
         ("a", json!({"tmpfs": "/etc"})),
         ("b", json!({"volumes": ["v:/etc"]})),
