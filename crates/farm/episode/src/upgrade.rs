@@ -84,7 +84,7 @@ impl Episode {
     pub fn forget_marks(&mut self) {
         (self.upgraded_from, self.default_duration) = (None, false);
         self.members.iter_mut().flat_map(|member| &mut member.service).for_each(|service| service.has_ports = false);
-        for fault in self.branches.iter_mut().flat_map(|branch| &mut branch.faults) {
+        for fault in self.branches.iter_mut().flat_map(|branch| &mut branch.faults).chain(&mut self.faults) {
             (fault.drawn, fault.overlap) = (false, None);
         }
         for service in self.members.iter_mut().flat_map(|member| &mut member.service) {

@@ -199,7 +199,9 @@ impl Client {
 
     fn request_by(&self, pool: &reqwest::Client, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.server().clone();
-        url.path_segments_mut().expect("an HTTP URL has a path").clear().push("v1").extend(path);
+        // A URL would drop these, and so name another route.
+        let kept = path.iter().map(|&it| if matches!(it, "." | "..") { format!("'{it}'") } else { it.to_owned() });
+        url.path_segments_mut().expect("an HTTP URL has a path").clear().push("v1").extend(kept);
         let stamp = match path {
             ["batches", batch, ..] if method != Method::PUT => self.stamps.lock().get(*batch).cloned(),
             _ => None,

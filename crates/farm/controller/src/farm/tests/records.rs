@@ -103,3 +103,14 @@ async fn each_branch_that_gets_its_trunks_verdict_counts_as_an_episode() {
         "{metrics}"
     );
 }
+
+#[test]
+fn a_lone_branchs_drawn_faults_compare_equal_to_an_earlier_releases() {
+    let heal = lockstep_episode::Fault::new(1, lockstep_episode::Action::Heal);
+    let [old, new] = [false, true].map(|drawn| {
+        let mut lone = Episode { faults: vec![lockstep_episode::Fault { drawn, ..heal.clone() }], ..episode() };
+        lone.forget_marks();
+        lone
+    });
+    assert_eq!(old, new);
+}

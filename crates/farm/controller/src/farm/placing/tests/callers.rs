@@ -167,3 +167,15 @@ async fn a_new_token_waits_until_somebody_leads() {
     };
     assert_eq!(Stores::new().term(usize::MAX, work).await, Some(Ok(1)));
 }
+
+#[tokio::test]
+async fn a_batch_that_is_named_by_dots_is_bad_input() {
+    let work = async |leader: &Arc<Leader>| {
+        leader.controller.role.send_replace(crate::Role::Leading(leader.clone()));
+        let submission = lockstep_api::Submission { episodes: vec![episode(PLAIN)], repeat: 1, ..<_>::default() };
+        for id in [".", ".."] {
+            assert_eq!(client_of(leader).submit(id, &submission).await.unwrap_err().kind, ErrorKind::BadInput);
+        }
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
+}
