@@ -465,8 +465,9 @@ async fn a_leader_whose_look_at_the_store_hangs_gives_up_its_term() {
         appender.write(vec![Write::put("key".to_owned(), &())]);
         appender.durable().await.unwrap();
         view.stopped.cancel();
-        appender.check_store().await
+        // A listing of S3 gives up by itself after 8 s, and one of a folder never does.
+        tokio::time::timeout(Duration::from_secs(6), appender.check_store()).await
     };
     let both = tokio::time::timeout(Duration::from_secs(60), async { tokio::join!(look, writer.run()) });
-    assert!(matches!(both.await, Ok((Err(_), Err(_)))));
+    assert!(matches!(both.await, Ok((Ok(Err(_)), Err(_)))));
 }
