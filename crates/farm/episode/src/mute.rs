@@ -22,10 +22,9 @@ pub fn mutes_assertion(pattern: &str, message: &str, reason: &str) -> bool {
     mutes(pattern, message) || mutes(pattern, reason) && !is_beside()
 }
 
-/// The same for the assertion that a test command exits with 0, whose `reason` has the command's name.
-pub fn mutes_test(pattern: &str, command: &str, message: &str, reason: &str) -> bool {
-    let names_it_in = |text: &str| mutes(pattern, text) && !text.split(command).any(|words| mutes(pattern, words));
-    mutes(pattern, command) || names_it_in(message) || names_it_in(reason)
+/// For a text about a test command, of whose name the pattern must take in some.
+pub fn mutes_test(pattern: &str, command: &str, text: &str) -> bool {
+    mutes(pattern, command) || mutes(pattern, text) && !text.split(command).any(|words| mutes(pattern, words))
 }
 
 /// For patterns as people type them. Stored episodes may have any.

@@ -7,7 +7,7 @@ pub use groups::{Comparison, Fingerprint, Groups, compare};
 
 use itertools::Itertools;
 use lockstep_api::FailureKind;
-use lockstep_episode::{Episode, mutes, mutes_assertion};
+use lockstep_episode::{Episode, mutes, mutes_assertion, mutes_test};
 use lockstep_record::{Cause, Complaint, Outcome, Record, without_farewells};
 use std::collections::BTreeSet;
 use wording::{quotes_values, wording};
@@ -163,9 +163,13 @@ pub fn is_muted_by(FailureKind { outcome, reason, message, assertion, .. }: &Fai
         return mutes_assertion(pattern, assertion, reason);
     }
     let whole = [reason, message].into_iter().filter(|part| !part.is_empty()).join(": ");
+    let command = reason.strip_prefix("the test command ").and_then(|rest| rest.rsplit_once(" of "));
+    let is_in = |text: &str| match command.filter(|_| *outcome == Outcome::Fail) {
+        Some((command, _)) => mutes_test(pattern, command, text),
+        None => mutes(pattern, text),
+    };
     // A member that has printed a known failure has no excuse to hang after it.
-    mutes(pattern, reason)
-        || if mutes(pattern, message) { *outcome != Outcome::Timeout } else { mutes(pattern, &whole) }
+    is_in(reason) || if mutes(pattern, message) { *outcome != Outcome::Timeout } else { is_in(&whole) }
 }
 
 /// The patterns of an episode's `mute` and of its sweeps'.

@@ -323,7 +323,9 @@ impl World {
         let command @ &Command { ref name, member, .. } = self.services.tests.running.get(&id)?;
         let reason = format!("the test command {name} of {} exited with {code}", self.members[slot].record.name);
         let (assertion, mut patterns) = (command.assertion(Some((at_ns, code == 0))), self.plan.episode.mute.iter());
-        let muted_by = patterns.find(|it| code != 0 && mutes_test(it, name, &assertion.message, &reason)).cloned();
+        let muted_by = patterns
+            .find(|it| code != 0 && [&assertion.message, &reason].iter().any(|text| mutes_test(it, name, text)))
+            .cloned();
         let broken = code != 0 && muted_by.is_none();
         Assertion { broken, muted_by, ..assertion }.add_to(&mut self.assertions);
         broken.then(|| self.fail(Failure { at_ns, member, reason, cause: Cause::Assertion }))?
