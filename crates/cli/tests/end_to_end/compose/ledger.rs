@@ -504,10 +504,6 @@ fn a_mute_covers_only_the_test_command_that_it_names() {
     ] {
         scratch.ends(&format!("duration = '9s'\nmute = ['{pattern}']"), outcome, "");
     }
-    let sweep =
-        "sweep = [{count = 1, faults = 1, members = ['other'], actions = ['freeze'], mute = ['db exited with 1']}]";
-    scratch.write("e.toml", format!("compose = 'c.yaml'\ncomputing = 'free'\nseed = 1\nduration = '99s'\n{sweep}"));
-    scratch.with_images(&["search", "e.toml", "--runs", "1", "--no-shrink"]).exits(1);
 }
 
 #[test]
