@@ -317,3 +317,15 @@ fn a_member_that_is_frozen_from_its_start_has_not_started() {
     scratch.run(&format!("fault = [{{at = '0s', freeze = 's'}}]\n{members}"), &[]).exits(1);
     assert!(scratch.report("episode")["reason"].to_string().contains("before s had started"));
 }
+
+#[test]
+fn the_last_brace_of_a_crashed_servers_reply_cuts_no_fault_line() {
+    let driver = r#"import socket, subprocess
+ours, theirs = socket.socketpair()
+subprocess.Popen(['sh', '-c', r'printf "{\n}"; exit 1'], stdout=theirs); theirs.close()
+ours.makefile().read()
+with open('/run/lockstep/fault', 'w') as file: print('clock = {member = "m", ahead = "1s"}', file=file)"#;
+    let scratch = Scratch::new();
+    scratch.run(&format!("guest_faults = true\n{}", verdict_member("m", &["python3", "-c", driver])), &[]).ok();
+    assert_eq!(listed(&scratch, "faults", "action").len(), 1);
+}

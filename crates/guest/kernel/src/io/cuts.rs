@@ -9,6 +9,8 @@ use smallvec::SmallVec;
 /// The last bytes of a line with no newline.
 pub type Tail = SmallVec<[u8; CUT_TAIL_BYTES]>;
 
+const LEAST_TELLING_BYTES: usize = 14;
+
 /// What a process knows. Pipes and sockets keep it past its end.
 #[derive(Default)]
 pub struct Cuts {
@@ -30,6 +32,13 @@ impl Cuts {
         self.input.replace(cut.unwrap_or_default());
     }
 
+    /// It has got data from a connection with no cut.
+    pub fn note_sound_connection(&self) {
+        if self.is_client.take() {
+            self.input.take();
+        }
+    }
+
     /// Whether there may have been more to this text, which it last wrote. What stops elsewhere than its cut input did is its own.
     pub fn is_cut_short(&self, text: &[u8]) -> bool {
         let stops_alike = || self.input.borrow().last().is_some_and(|last| text.last() == Some(last));
@@ -39,8 +48,10 @@ impl Cuts {
     /// Whether a line is its cut input, though it may have put a newline after that, as `grep` does, or dropped a prefix or spaces.
     pub fn is_cut_input(&self, line: &[u8]) -> bool {
         let input = self.input.borrow();
+        // A reply's last line may be as short as a brace.
+        let may_be_its_end = !self.is_client.get() || input.trim_ascii().len() >= LEAST_TELLING_BYTES;
         let (input, line) = (input.trim_ascii(), line.trim_ascii());
-        !input.is_empty() && !line.is_empty() && (line.ends_with(input) || input.ends_with(line))
+        !input.is_empty() && !line.is_empty() && (may_be_its_end && line.ends_with(input) || input.ends_with(line))
     }
 }
 

@@ -54,14 +54,17 @@ impl SocketFile {
         }
     }
 
-    pub(super) fn note_read(&self) {
+    pub(super) fn note_read(&self, has_got_data: bool) {
         let cuts = CUTS.borrow();
         if !cuts.is_empty()
             && machine::is_on()
             && let Some(([own, peer], reader)) = self.family.ends().zip(process::try_current())
-            && let Some((_, tail)) = cuts.iter().find(|(ends, _)| *ends == [peer, own])
         {
-            reader.process.cuts.note_input(Some(tail.clone()), true);
+            match cuts.iter().find(|(ends, _)| *ends == [peer, own]) {
+                Some((_, tail)) => reader.process.cuts.note_input(Some(tail.clone()), true),
+                None if has_got_data => reader.process.cuts.note_sound_connection(),
+                None => {}
+            }
         }
     }
 }

@@ -315,7 +315,7 @@ impl SocketFile {
 
     pub fn receive(&self, open: &OpenFile, flags: u32, data: &mut Writer) -> Result<Incoming> {
         let received = self.receive_waiting(open, flags, data);
-        self.note_read();
+        self.note_read(received.as_ref().is_ok_and(|it| it.len > 0));
         received
     }
 
