@@ -557,6 +557,9 @@ fn an_assertion_counts_once_whatever_kind_of_file_takes_it() {
         "touch sdk.jsonl; mount --bind /dev/null sdk.jsonl; echo $LINE >> sdk.jsonl",
         "touch log sdk.jsonl; mount --bind log sdk.jsonl; echo $LINE >> log",
         "touch sdk.jsonl; echo $LINE > log; mount --bind log sdk.jsonl",
+        "ln -s /dev/stdout sdk.jsonl; exec >> log 3>> sdk.jsonl; echo $LINE >> /dev/fd/3",
+        "mkfifo log; exec 3<> log; ln -s log sdk.jsonl; echo $LINE >&3",
+        "touch log; mount --bind log $ANTITHESIS_OUTPUT_DIR/sdk.jsonl; echo $LINE >> log",
     ];
     let each = |(nth, case)| {
         format!("(mkdir /{nth}; cd /{nth}; LINE=$(echo $LINE | sed 's/false/true/; s/@/{nth}/'); {case}; wait)\n")

@@ -180,6 +180,11 @@ impl Process {
         self.pid == other.pid || elders.any(|elder| elder.pid == other.pid)
     }
 
+    pub fn open_files(&self) -> Vec<Rc<crate::file::OpenFile>> {
+        let table = self.threads().first().map(|thread| thread.files());
+        Vec::from_iter(table.iter().flat_map(|table| table.numbers().into_iter().flat_map(|fd| table.get(fd))))
+    }
+
     /// Its live threads.
     pub fn threads(&self) -> Vec<Rc<Thread>> {
         self.threads.borrow().clone()

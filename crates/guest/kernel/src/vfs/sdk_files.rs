@@ -44,7 +44,7 @@ struct Mapped {
 fn is_named(path: &Path) -> bool {
     let beneath = |path: &Path| path.is_mount_root().then(|| path.mount.point())?;
     core::iter::successors(Some(path.clone()), beneath)
-        .any(|it| it.dentry.has_name(|name| FALLBACK_FILES.contains(&name)))
+        .any(|it| it.dentry.has_name(|name| FALLBACK_FILES.contains(&name)) || takes_assertions(&it))
         && wants_voidstar(&machine::boot())
 }
 
@@ -66,7 +66,16 @@ fn is_heard(inode: &Inode) -> bool {
 
 /// Says whether it was not heard before.
 fn begin_to_hear(inode: &Inode) -> bool {
-    mark(inode).is_some_and(|mark| !mark.replace(true))
+    let is_new = mark(inode).is_some_and(|mark| !mark.replace(true));
+    if is_new {
+        openings(inode).for_each(|open| open.is_heard.set(inode.regular().is_none()));
+    }
+    is_new
+}
+
+fn openings(inode: &Inode) -> impl Iterator<Item = Rc<OpenFile>> {
+    let all = process::all().into_iter().flat_map(|process| process.open_files());
+    all.filter(|open| open.anchor.get().is_some_and(|anchor| anchor.inode.is(inode)))
 }
 
 /// Says whether it has such a name.
@@ -103,8 +112,13 @@ pub(super) fn note_used(file: &Path) {
 /// Sees what a walk has opened. A plain file that is heard, and the file of assertions, tell of their writes themselves.
 pub(super) fn note_opened(walk: &Walk, file: &Path, open: &OpenFile) {
     let inode = file.inode();
-    let is_wanted =
-        if is_heard(inode) { inode.regular().is_none() } else { walk.has_met_sdks_link || has_sdks_name(file) };
+    let is_reopened =
+        || walk.has_met_portal && !LINKS.borrow().is_empty() && openings(inode).any(|it| it.is_heard.get());
+    let is_wanted = if is_heard(inode) {
+        inode.regular().is_none()
+    } else {
+        walk.has_met_sdks_link || has_sdks_name(file) || is_reopened()
+    };
     open.is_heard.update(|before| before || is_wanted && !takes_assertions(file));
 }
 

@@ -28,6 +28,8 @@ pub struct Walk {
     sees_stand_ins: bool,
     /// The path has ended in a link that has one of the SDKs' names.
     pub(super) has_met_sdks_link: bool,
+    /// It has followed a link such as those of `/proc/self/fd`.
+    pub(super) has_met_portal: bool,
 }
 
 /// A path resolved up to its last component, which may not exist.
@@ -48,7 +50,7 @@ impl Last {
 
 impl Walk {
     pub fn new(root: Path, who: Credentials) -> Self {
-        Self { root, who, limits: 0, links: 0, sees_stand_ins: true, has_met_sdks_link: false }
+        Self { root, who, limits: 0, links: 0, sees_stand_ins: true, has_met_sdks_link: false, has_met_portal: false }
     }
 
     /// A walk by the calling thread.
@@ -170,6 +172,7 @@ impl Walk {
     pub fn count_link(&mut self, link: &Path) -> Result<()> {
         self.who.require_may_follow(link)?;
         self.links += 1;
+        self.has_met_portal |= matches!(link.inode().body, Body::Portal(_));
         link.note_accessed();
         self.has_met_sdks_link |= super::sdk_files::note_link(self, link);
         let is_forbidden = self.limits & RESOLVE_NO_SYMLINKS != 0 || link.mount.has(Flags::NO_SYMLINKS);

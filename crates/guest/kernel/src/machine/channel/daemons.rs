@@ -49,7 +49,7 @@ pub(super) fn alone_hold(outputs: &[Rc<OpenFile>]) -> bool {
 pub fn shows_sign(process: &Process) -> bool {
     process.session() == process.pid && process.numbers != process.launch
         || process.signals.ignored().has(SIGHUP)
-        || files(process).iter().any(|it| net::is_serving(it))
+        || process.open_files().iter().any(|it| net::is_serving(it))
 }
 
 /// Whether its input is a pipe that a program has made.
@@ -77,14 +77,9 @@ fn feeds(process: &Process, end: &OpenFile) -> bool {
 }
 
 fn has_end_of(process: &Process, end: &OpenFile) -> bool {
-    files(process).iter().any(|it| pipe::are_joined(it, end))
+    process.open_files().iter().any(|it| pipe::are_joined(it, end))
 }
 
 fn file(process: &Process, number: i32) -> Option<Rc<OpenFile>> {
     process.threads().first()?.files().get(number).ok()
-}
-
-fn files(process: &Process) -> Vec<Rc<OpenFile>> {
-    let table = process.threads().first().map(|thread| thread.files());
-    Vec::from_iter(table.iter().flat_map(|table| table.numbers().into_iter().flat_map(|fd| table.get(fd))))
 }
