@@ -305,13 +305,13 @@ mod tests {
         let [old, new] = [3, 4].map(|line| signature(&format!("thread 'main' panicked at a.rs:{line}:5:\nlost")));
         assert_eq!(old.in_any_build(), new.in_any_build());
     }
-}
 
-#[test]
-fn a_members_exit_mutes_none_of_its_test_commands() {
-    let reason = "the test command main/finally_x of db exited with 1";
-    let failure =
-        serde_json::from_value(serde_json::json!({"outcome": "fail", "reason": reason, "message": ""})).unwrap();
-    let patterns = ["db", "db exited with 1", "finally_x", reason];
-    assert_eq!(patterns.map(|pattern| is_muted_by(&failure, pattern)), [false, false, true, true]);
+    #[test]
+    fn a_members_exit_mutes_none_of_its_test_commands() {
+        let reason = "the test command main/finally_x of db exited with 1";
+        let failure =
+            serde_json::from_value(serde_json::json!({"outcome": "fail", "reason": reason, "message": ""})).unwrap();
+        let patterns = ["db", "db exited with 1", "finally_x", reason];
+        assert_eq!(patterns.map(|pattern| is_muted_by(&failure, pattern)), [false, false, true, true]);
+    }
 }
