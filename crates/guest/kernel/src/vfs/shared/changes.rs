@@ -127,7 +127,10 @@ impl Replica {
         self.unsent.borrow_mut().in_order.extend([change].into_iter().chain(locks));
         super::unflushed::note_name();
         let changed = names.iter().flat_map(|(last, inode)| [last.folder.inode()].into_iter().chain(*inode));
-        changed.inspect(|inode| super::note_reshaped(inode)).for_each(super::wiping::note_change);
+        for inode in changed {
+            super::note_reshaped(inode);
+            super::wiping::note_change(inode);
+        }
         Some(())
     }
 
