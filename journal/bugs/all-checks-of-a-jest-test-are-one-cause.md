@@ -12,4 +12,4 @@
 
 **Cost.** Such a failure is new once.
 
-**What is left.** Two such checks of one file are told apart when both fail in one batch. From one night to the next, one can pass for [a line that has moved](other-assert-of-an-unchanged-driver-is-not-new.md).
+**What is left.** Two such checks of one file are told apart when both fail in one batch. From one build to the next, one can pass for [a line that has moved](other-assert-of-an-unchanged-driver-is-not-new.md).

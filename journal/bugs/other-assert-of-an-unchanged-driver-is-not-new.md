@@ -1,4 +1,4 @@
-# Another bare assertion of one file is not new
+# Another bare assertion of one file was not new
 
 **Found by** a model that tested searches and findings. 9b1f49ad had it too.
 
@@ -6,9 +6,11 @@
 
 **Cause.** Two failures with the same words and file differ only in their lines, and an edit moves those.
 
-**Fix, for Python.** A bare `AssertionError` has the `assert` that its traceback quotes as its message. That holds across edits, and in `retry` too.
+**Fix.** A failure notes a hash of its episode's uploads and its member's command, and no line has moved between two with the same.
+A bare `AssertionError` also has the `assert` that its traceback quotes as its message, which holds across edits.
 
-**Test.** `a_crash_has_its_message_and_its_place`.
+**Test.** `failures::a_line_has_moved_only_if_the_programs_have_changed` and `a_crash_has_its_message_and_its_place`.
 
-**Open for Rust and Go,** which quote no source. To call every other line new would do so for every known failure after each edit, which the manual rules out.
-To compare the programs' digests would mend only the nights on which nothing was built anew, and was not built. `reproducers/open/other-assert-of-an-unchanged-driver-is-not-new.sh` shows it.
+**Cost.** An earlier batch's verdicts are read if it matches only by another line. A line that moves in a program of the host's own is new once, if its member has uploads.
+
+**What is left.** Across two builds of a Rust or Go program, nothing that it prints tells another line from one that has moved.

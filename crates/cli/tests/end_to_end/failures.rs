@@ -132,3 +132,21 @@ fn junit_has_a_members_failed_tests_however_its_command_ended() {
         assert!(junit.contains("name=\"TestGet\"") && junit.contains("failures=\"1\""), "{junit}");
     }
 }
+
+#[test]
+fn a_line_has_moved_only_if_the_programs_have_changed() {
+    let farm = Farm::up(1);
+    let episode = "vars = { line = 0 }\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '/m']\n\
+                   files = { '/m' = 'm' }\nenv = { LINE = '{line}' }";
+    for (night, line, edit) in [("mon", 3, ""), ("tue", 9, ""), ("wed", 4, "# edited")] {
+        farm.write("m", format!("{edit}\necho \"thread 'main' panicked at a.rs:$LINE:5:\"; echo lost; exit 1"));
+        let flags =
+            ["run", "e.toml", "--batch", night, "--set", &format!("line={line}"), "-o", &format!("{night}.out")];
+        farm.write("e.toml", episode).lockstep(&flags).exits(1);
+    }
+    for (night, is_new) in [("tue", true), ("wed", false)] {
+        for args in [&[night][..], &[night, "--against", "mon"], &[night, "--against", "mon.out"]] {
+            assert_eq!(column(&farm, args, "new"), json!([is_new]), "{args:?}");
+        }
+    }
+}

@@ -105,30 +105,50 @@ impl Groups {
 
 /// Marks each group as new or not, by whether the others have it, unless that cannot be told.
 pub fn compare(groups: &mut [FailureGroup], others: &[FailureGroup]) {
-    let known = Comparison::of(groups).known_among(&others.iter().map(|it| Fingerprint::of(&it.failure)).collect());
+    let known = Comparison::of(groups).known_among(others);
     let are_known = !others.iter().any(|group| group.failure.is_unknown());
     for (group, is_known) in groups.iter_mut().zip(known) {
         group.new = Some(!is_known).filter(|_| (are_known || is_known) && !group.failure.is_unknown());
     }
 }
 
-/// Some groups' fingerprints, with and without their suites.
-pub struct Comparison([Vec<Fingerprint>; 2]);
+/// Some groups' fingerprints, with and without their suites, and their programs.
+pub struct Comparison([Vec<Fingerprint>; 2], Vec<Option<u32>>);
 
 impl Comparison {
     pub fn of(groups: &[FailureGroup]) -> Self {
         let bare = |it: &FailureGroup| Fingerprint::of(&FailureKind { suite: None, ..it.failure.clone() });
-        Self([groups.iter().map(|it| Fingerprint::of(&it.failure)).collect(), groups.iter().map(bare).collect()])
+        let whole = groups.iter().map(|it| Fingerprint::of(&it.failure)).collect();
+        Self([whole, groups.iter().map(bare).collect()], groups.iter().map(|it| it.failure.programs).collect())
     }
 
-    /// For each group, whether it is among earlier failures. One of those may lack its suite, as all did in earlier releases.
-    /// It then stands for the group that is like it, if there is only one.
-    pub fn known_among(&self, earlier: &BTreeSet<Fingerprint>) -> Vec<bool> {
+    /// For each group, whether it is among earlier ones. No line has moved if the programs are the same.
+    pub fn known_among(&self, earlier: &[FailureGroup]) -> Vec<bool> {
+        let programs =
+            BTreeMap::from_iter(earlier.iter().map(|it| (Fingerprint::of(&it.failure), it.failure.programs)));
+        let found = self.find_among(&programs.keys().copied().collect());
+        let holds = |(it, unless): (Fingerprint, Option<u32>)| unless.is_none() || unless != programs[&it];
+        found.into_iter().map(|found| found.is_some_and(holds)).collect()
+    }
+
+    /// The same, if their fingerprints are enough to tell.
+    pub fn known_by(&self, earlier: &BTreeSet<Fingerprint>) -> Option<Vec<bool>> {
+        let found = self.find_among(earlier);
+        found.iter().flatten().all(|(_, unless)| unless.is_none()).then(|| found.iter().map(Option::is_some).collect())
+    }
+
+    /// For each group, the earlier failure that it is, with its own programs if its line must have moved for that.
+    ///
+    /// One may lack its suite, as all did in earlier releases. It then stands for the group that is like it, if there is only one.
+    fn find_among(&self, earlier: &BTreeSet<Fingerprint>) -> Vec<Option<(Fingerprint, Option<u32>)>> {
         let ([whole, bare], [now, bare_now]) = (&self.0, self.0.each_ref().map(|all| all.iter().copied().collect()));
         let counts = bare.iter().counts();
-        let is_known = |(whole, bare): (&Fingerprint, &Fingerprint)| {
-            whole.is_in(earlier, &now) || counts[bare] == 1 && bare.is_in(earlier, &bare_now)
+        let find = |(whole, bare, programs): (&Fingerprint, &Fingerprint, &Option<u32>)| {
+            let found = whole
+                .find_in(earlier, &now)
+                .or_else(|| bare.find_in(earlier, &bare_now).filter(|_| counts[bare] == 1))?;
+            Some((found, programs.filter(|_| found.1 != whole.1)))
         };
-        whole.iter().zip(bare).map(is_known).collect()
+        itertools::izip!(whole, bare, &self.1).map(find).collect()
     }
 }

@@ -44,6 +44,7 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
         suite,
         place,
         table: None,
+        programs: None,
     };
     let other = |message: &String| FailureKind {
         member: None,
@@ -66,8 +67,24 @@ pub fn named(episode: Option<&Episode>, record: &Record) -> Vec<FailureKind> {
             let reason = record.reason.as_deref().unwrap_or_default();
             vec![FailureKind::new(outcome, &reason[..reason.floor_char_boundary(REASON_BYTES)])]
         }
-        _ => all(record).into_iter().map(|it| FailureKind { table: table(&it.member), ..it }).collect(),
+        _ => all(record)
+            .into_iter()
+            .map(|it| FailureKind {
+                table: table(&it.member),
+                programs: episode.and_then(|episode| programs(episode, &it)),
+                ..it
+            })
+            .collect(),
     }
+}
+
+/// As in [`FailureKind::programs`]. A member with no uploads runs the host's programs, of which nothing is known.
+pub(crate) fn programs(episode: &Episode, failure: &FailureKind) -> Option<u32> {
+    let member = episode.members.iter().find(|it| Some(&it.name) == failure.member.as_ref())?;
+    (failure.place.is_some() && (member.image.is_some() || !member.files.is_empty())).then(|| {
+        let uploads = Vec::from_iter(episode.members.iter().map(|it| (&it.image, &it.files)));
+        lockstep_record::signs::hash(serde_json::json!([uploads, member.command]).to_string().bytes())
+    })
 }
 
 /// Failures with equal signatures have one cause, as far as their words show.

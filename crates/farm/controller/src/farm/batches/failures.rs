@@ -72,12 +72,14 @@ impl<'a> Failures<'a> {
         let mut open = Vec::from_iter(groups.iter_mut().zip(0..).filter(|(it, _)| !it.failure.is_unknown()));
         for (_, other, stored, kept_no_causes) in earlier.into_iter().sorted_by_key(|(at_ns, ..)| *at_ns) {
             are_known &= !kept_no_causes;
-            let known = match stored {
-                _ if open.is_empty() || kept_no_causes => continue,
-                Some(stored) => comparison.known_among(&stored),
+            if open.is_empty() || kept_no_causes {
+                continue;
+            }
+            let known = match stored.and_then(|stored| comparison.known_by(&stored)) {
+                Some(known) => known,
                 None => match self.own_groups(&other).await {
                     Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => continue,
-                    its => comparison.known_among(&self.renew_fingerprints(&other, &its?)),
+                    its => comparison.known_among(&its.inspect(|its| self.renew_fingerprints(&other, its))?),
                 },
             };
             for (group, _) in open.extract_if(.., |(_, nth)| known[*nth]) {
@@ -90,8 +92,8 @@ impl<'a> Failures<'a> {
         Ok(())
     }
 
-    /// Gives those of a batch's groups. One that has ended remembers them, so that it need not be read for each question.
-    fn renew_fingerprints(self, id: &str, groups: &[FailureGroup]) -> BTreeSet<Fingerprint> {
+    /// A batch that has ended remembers those of its groups, so that it need not be read for each question.
+    fn renew_fingerprints(self, id: &str, groups: &[FailureGroup]) {
         let all = BTreeSet::from_iter(groups.iter().map(|group| Fingerprint::of(&group.failure)));
         if let Some(Batch { record, .. }) =
             self.leader.farm().batches.get_mut(id).filter(|it| it.record.ended_at_s.is_some())
@@ -99,7 +101,6 @@ impl<'a> Failures<'a> {
             record.fingerprints = Arc::new(all.iter().copied().take(MAX_FINGERPRINTS).collect());
             record.fingerprint_rule = Fingerprint::RULE;
         }
-        all
     }
 
     /// Of all verdicts that had been kept when this was called.
