@@ -70,7 +70,8 @@ fn a_drivers_own_lines_are_not_taken_for_a_trace_or_a_runners() {
 #[test]
 fn a_crash_has_its_message_and_its_place() {
     assert_eq!(sample!("go-panic"), ["panic: assignment to entry in nil map | main.go:2"]);
-    assert_eq!(sample!("python"), ["AssertionError: assert a == b | driver.py:2"]);
+    let handled = "ValueError: invalid literal for int() with base 10: 'x'";
+    assert_eq!(sample!("python"), [format!("{handled} ... AssertionError: assert a == b | driver.py:3, driver.py:2")]);
     assert_eq!(sample!("rust"), ["called `Option::unwrap()` on a `None` value | main.rs:1"]);
     assert_eq!(
         sample!("java"),
