@@ -10,4 +10,4 @@
 
 **Test.** `a_crash_of_redis_has_its_cause` and `a_message_goes_on_after_a_colon`.
 
-**Cost.** Such a failure is new once. Further lines are still left out, since they are mostly values.
+**Cost.** Such a failure is new once. Further lines and single words are still left out, since they are mostly values. A next line of several words that vary makes several causes.

@@ -12,4 +12,7 @@
 
 **Cost.** Such a failure is new once. A mute that matches the inner exception now matches the whole.
 
-**What was left alone.** An exception that is raised while another is handled, with no `from`, stands alone. The first is often expected, and a mute of it would hide a bug in its handler.
+**What the first fix missed,** as a model that tested it found: exceptions raised with no `from`, and JUnit files. It also let an inner `KeyError` strip the outer message's quoted words, so each part is now worded by itself.
+`a_junit_files_wrapped_exception_counts_too` and `each_exception_of_a_chain_keeps_its_file_and_its_own_rule_for_quotes` show those.
+
+**What is left.** Node.js's TAP does not print a cause. And a thread's harmless traceback in the last second makes another cause, as in Java and Rust: it cannot be told from a worker's bug, and to merge two causes is worse.

@@ -204,3 +204,19 @@ fn a_retry_counts_from_each_runs_own_setup_and_uses_all_of_a_searchs_time() {
             .exits(code);
     }
 }
+
+#[test]
+fn a_time_out_is_raised_far_enough_only_if_no_delay_may_reach_it() {
+    let farm = Farm::up(1);
+    let episode = r#"computing = 'free'
+        seed = 1
+        vars = { ms = 20 }
+        member = [{ name = 'm', verdict = true, command = ['bash', '-c',
+            'sleep 5; echo > /f; t=$(date +%s%3N); sync /f; (($(date +%s%3N) - t < {ms})) && sleep 9'] }]
+        sweep = [{ count = 1, faults = 1, actions = ['disk'], members = ['m'], gap = ['4s', '4s'], lasting = ['3s', '3s'], delay = '100ms' }]"#;
+    farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
+    farm.write("e.toml", episode.replace("100ms", "500ms"));
+    for (time_out, code) in [("ms=300", 1), ("ms=1100", 0)] {
+        farm.lockstep(&["retry", "out/e.sweep-0", "e.toml", "--runs", "3", "--set", time_out]).exits(code);
+    }
+}

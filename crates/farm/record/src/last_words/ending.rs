@@ -112,6 +112,11 @@ pub fn without_farewells(mut message: &str) -> &str {
     message
 }
 
+/// Whether a message only leads up to its next line. A single word there is the first of some values.
+pub fn goes_on_with(message: &str, next: &str) -> bool {
+    message.ends_with(':') && message.len() < BYTES_KEPT && next.trim().contains(' ') && !traces::is_frame(next)
+}
+
 /// Whether it may only tell of a clean-up.
 pub fn is_farewell(text: &str) -> bool {
     mentions(text, FAREWELLS)
@@ -133,11 +138,6 @@ impl Said {
 
     fn mentions(&self, words: &str) -> bool {
         mentions(&self.text, words)
-    }
-
-    /// Its first line only leads up to what it has to say.
-    fn awaits_more(&self) -> bool {
-        self.is_thrown && self.text.ends_with(':') && self.text.len() < BYTES_KEPT
     }
 
     /// Takes in the next line, which may be one of its frames.
@@ -182,7 +182,7 @@ impl Ending {
                     self.asserted = Some(text.trim_start().to_owned());
                 }
             }
-            Some(last) if is_indented && last.awaits_more() && !traces::is_frame(&text) && !is_old(last) => {
+            Some(last) if is_indented && last.is_thrown && goes_on_with(&last.text, &text) && !is_old(last) => {
                 last.text = format!("{} {}", last.text, text.trim_start());
             }
             Some(last) if traces::is_frame(&text) || is_indented && last.is_thrown && !is_old(last) => {

@@ -123,7 +123,9 @@ pub(crate) fn of_case(message: &str, text: &str) -> Complaint {
     let openings = ["--- FAIL: test (0s)", "= FAILURES =\n_ test _"];
     let found = openings.into_iter().map(read).find(|found| found.place.is_some()).unwrap_or_else(|| read(""));
     let message = message.lines().map(|line| plain(line.trim().as_bytes())).find(|line| !ending::is_summary(line));
-    Complaint::new(message.unwrap_or(found.message), found.place)
+    // The file's message is that of the outermost exception alone.
+    let is_wrapper = text.lines().any(|line| wrappers::LINKS.contains(&line) || wrappers::begins_group(line));
+    Complaint::new(message.filter(|_| !is_wrapper || found.message.is_empty()).unwrap_or(found.message), found.place)
 }
 
 impl LastWords {

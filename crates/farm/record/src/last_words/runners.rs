@@ -2,10 +2,10 @@
 //! itself or under Maven or Gradle, Node.js's own, Jest, Ginkgo, GoogleTest, and TAP.
 
 use super::{
-    BYTES_KEPT, Complaint,
-    ending::{Ending, is_summary},
+    Complaint,
+    ending::{Ending, goes_on_with, is_summary},
     traces::{PythonFrames, place, place_of_script_frame},
-    wrappers::{RAISED_FROM, begins_group},
+    wrappers::{LINKS, begins_group},
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -180,7 +180,7 @@ impl Runners {
         }
         match &mut report {
             Report::Trace(ending) => ending.add(0, line.to_owned()),
-            Report::Pytest(frames, cause) if line == RAISED_FROM => {
+            Report::Pytest(frames, cause) if LINKS.contains(&line) => {
                 frames.take();
                 self.note(&test, |note| _ = cause.get_or_insert_with(|| note.clone()));
             }
@@ -190,7 +190,7 @@ impl Runners {
                 self.note(&test, |note| {
                     match line.strip_prefix("E ").map(str::trim) {
                         Some(error) if is_first => error.clone_into(&mut note.message),
-                        Some(more) if note.message.ends_with(':') && note.message.len() < BYTES_KEPT => {
+                        Some(more) if goes_on_with(&note.message, more) => {
                             note.message = format!("{} {more}", note.message);
                         }
                         _ => {}

@@ -439,3 +439,17 @@ fn pytests_native_traceback_has_its_message_and_its_place() {
     let lines = ["= FAILURES =", "_ test_a _"].into_iter().chain(traceback).chain(["= 1 failed in 0.1s ="]);
     assert_eq!(read(lines), [format!("test_a | {}", sample!("python")[0])]);
 }
+
+#[test]
+fn values_after_a_colon_are_no_part_of_a_message() {
+    assert_eq!(
+        read(["  File \"a.py\", line 3, in f", "OSError: lost keys:", "  apple"]),
+        ["OSError: lost keys: | a.py:3"]
+    );
+}
+
+#[test]
+fn a_junit_files_wrapped_exception_counts_too() {
+    let text = format!("E   OSError: lost\na.py:3: OSError\n{}\nE   Failed: step\na.py:9: Failed", wrappers::LINKS[1]);
+    assert_eq!(of_case("Failed: step", &text).message, "OSError: lost ... Failed: step");
+}

@@ -2,8 +2,11 @@
 //!
 //! The outer one is often the same whatever went wrong.
 
-/// Python prints this between an exception and one that is raised from it.
-pub const RAISED_FROM: &str = "The above exception was the direct cause of the following exception:";
+/// Python prints one of these between an exception and the next that it led to.
+pub const LINKS: [&str; 2] = [
+    "The above exception was the direct cause of the following exception:",
+    "During handling of the above exception, another exception occurred:",
+];
 
 #[derive(Clone, Default)]
 pub struct Wrappers {
@@ -34,7 +37,7 @@ impl Wrappers {
         let is_listed = std::mem::replace(&mut self.lists_errors, rest == "[errors]: [");
         if let Some(cause) = rest.strip_prefix("[cause]: ").or(is_listed.then_some(rest)) {
             return (true, Some(cause));
-        } else if line == RAISED_FROM {
+        } else if LINKS.contains(&line) {
             return (true, None);
         } else if line.starts_with("Traceback (most") {
             return (std::mem::replace(&mut self.was_worker, std::mem::take(&mut self.announces_worker)), Some(line));

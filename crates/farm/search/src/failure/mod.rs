@@ -20,13 +20,9 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
     let Some(outcome @ (Outcome::Fail | Outcome::Timeout)) = record.outcome else { return Vec::new() };
     let (reason, is_assertion) = (record.reason.clone().unwrap_or_default(), record.cause() == Some(Cause::Assertion));
     let broken = record.assertions.iter().filter(|assertion| assertion.broken).map(|assertion| &assertion.message);
-    // A test command's exit is an assertion too, of which the reason already tells.
-    let is_told = |message: &String| {
-        let command = message.strip_suffix(" exits with 0").filter(|_| is_assertion);
-        command.is_some_and(|command| reason.starts_with(&format!("the test command {command} of ")))
-    };
+    let told = assertion_of_command(&reason);
     let (named, others): (Vec<_>, Vec<_>) = broken
-        .filter(|message| !is_told(message))
+        .filter(|message| Some(*message) != told.as_ref())
         .partition(|message| is_assertion && reason.ends_with(&format!(" {message:?}")));
     // What a member printed last says nothing of which assertion it broke.
     let culprit = record.members.iter().find(|member| Some(&member.name) == record.culprit.as_ref());
@@ -57,6 +53,12 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
     let hang = Complaint { message: message.unwrap_or_default(), ..Complaint::default() };
     let complaints = signs.map_or_else(|| vec![hang], |signs| signs.complaints());
     complaints.into_iter().map(own).chain(others.into_iter().map(other)).collect()
+}
+
+/// A test command's exit is an assertion too. This gives the one that a run's reason tells of, if it does.
+fn assertion_of_command(reason: &str) -> Option<String> {
+    let (command, _) = reason.strip_prefix("the test command ")?.rsplit_once(" exited with ")?.0.rsplit_once(" of ")?;
+    Some(format!("{command} exits with 0"))
 }
 
 /// The same for a report, which also says why a run got no verdict, unless somebody stopped it.
@@ -113,20 +115,25 @@ impl Signature {
     /// Without its episode. A table that is not noted is taken to be its member's name without the number.
     fn of_named(failure: &FailureKind) -> Self {
         let unnumbered = || Some(failure.member.as_ref()?.trim_end_matches(char::is_numeric).to_owned());
-        let (file, line) = failure.place.as_ref().and_then(|place| place.split_once(':')).unzip();
+        let places = failure.place.iter().flat_map(|all| all.split(", ")).filter_map(|place| place.split_once(':'));
+        let [file, line] = <[Vec<_>; 2]>::from(places.unzip::<_, _, Vec<_>, Vec<_>>())
+            .map(|all| (!all.is_empty()).then(|| all.join(" ")));
         // An assertion is the same whoever broke it, and whether or not another broke first.
-        let reason = if failure.assertion.is_some() { "" } else { &failure.reason };
-        let message = without_farewells(&failure.message);
+        let assertion = failure.assertion.clone().or_else(|| assertion_of_command(&failure.reason));
+        let reason = if assertion.is_some() { "" } else { &failure.reason };
+        let of_part = |part| wording(part, file.as_ref().is_some_and(|file| quotes_values(file, part)));
+        let message =
+            without_farewells(&failure.message).split(" ... ").map(of_part).filter(|it| !it.is_empty()).join(" ");
         Self {
             outcome: failure.outcome,
-            table: failure.table.clone().or_else(unnumbered).filter(|_| failure.assertion.is_none()),
+            table: failure.table.clone().or_else(unnumbered).filter(|_| assertion.is_none()),
             status: failure.status,
-            assertion: failure.assertion.clone(),
+            assertion,
             test: failure.test.as_ref().and_then(|test| test.split(['/', '[', ' ']).next()).map(str::to_owned),
             suite: failure.suite.clone(),
-            file: file.map(str::to_owned),
-            line: line.map(str::to_owned),
-            words: [wording(reason, false), wording(message, file.is_some_and(|file| quotes_values(file, message)))],
+            file,
+            line,
+            words: [wording(reason, false), message],
         }
     }
 
@@ -258,6 +265,14 @@ mod tests {
     }
 
     #[test]
+    fn so_is_a_test_commands_exit() {
+        let first = FailureKind::new(Outcome::Fail, "the test command t/load of db exited with 1");
+        let second =
+            FailureKind { assertion: Some("t/load exits with 0".into()), ..FailureKind::new(Outcome::Fail, "") };
+        assert_eq!(Fingerprint::of(&FailureKind { member: Some("db".into()), ..first }), Fingerprint::of(&second));
+    }
+
+    #[test]
     fn a_retry_knows_a_hang_after_another_line() {
         let episode = Episode::new("e", vec![Member::new("m", ["true"])]);
         let hang = |line: &str| FailureKind { message: line.into(), ..FailureKind::new(Outcome::Timeout, "") };
@@ -315,6 +330,23 @@ mod tests {
             let [one, other] = [one, other].map(|part| signature(&output.replace('%', part)));
             assert_ne!(one, other);
         }
+    }
+
+    #[test]
+    fn each_exception_of_a_chain_keeps_its_file_and_its_own_rule_for_quotes() {
+        let chain = |key, file, check| {
+            let link = "The above exception was the direct cause of the following exception:";
+            let cause = format!("  File \"a.py\", line 3, in f\nKeyError: '{key}'");
+            signature(&format!("{cause}\n{link}\n  File \"{file}.py\", line 4, in f\nFailed: '{check}'")).in_any_build()
+        };
+        let others = [chain("bob", "a", "durable"), chain("alice", "b", "durable"), chain("alice", "a", "ordered")];
+        assert_eq!(others.map(|other| other == chain("alice", "a", "durable")), [true, false, false]);
+    }
+
+    #[test]
+    fn the_quotes_of_tap_hide_no_word() {
+        let report = |word| signature(&format!("not ok 1 - it\n  error: '{word}'\n  stack: |-\n    f (/a.js:1:5)"));
+        assert_ne!(report("timeout"), report("corrupt"));
     }
 
     #[test]

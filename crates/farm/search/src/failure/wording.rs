@@ -53,8 +53,13 @@ fn add_phrase(words: &mut Vec<String>, phrase: &str) {
 /// Whether the words that a message from this file quotes are only values, as its place tells it from others.
 ///
 /// In Python one call of a library raises for many causes, and the quoted command, attribute or path says which.
+/// Jest and TAP give an error's own words without its class, and TAP quotes them all.
 pub fn quotes_values(file: &str, message: &str) -> bool {
-    !file.ends_with(".py") || ["KeyError", "AssertionError", "assert "].iter().any(|kind| message.contains(kind))
+    match file.rsplit('.').next() {
+        Some("py") => ["KeyError", "AssertionError", "assert "].iter().any(|kind| message.contains(kind)),
+        Some("js" | "cjs" | "mjs" | "jsx" | "ts" | "cts" | "mts" | "tsx") => message.contains("Error"),
+        _ => true,
+    }
 }
 
 /// A list of quoted words may be a command, so it stays even if the message `quotes_values`.

@@ -1,4 +1,4 @@
-//! A trial's faults at other times in its run and at greater lengths, for a bug that has moved while no line has, or is only half mended.
+//! A trial's faults at other times in its run and at other lengths and sizes, for a bug that has moved while no line has, or is only half mended.
 //!
 //! A correct program may fail under faults at times that no sweep allows. So such a failure is only known to be the bug if the
 //! old programs pass the same plan.
@@ -11,19 +11,21 @@ use crate::{
 };
 use itertools::Itertools;
 use lockstep_api::FailureKind;
-use lockstep_episode::{Episode, Span, Sweep, SweepAction};
+use lockstep_episode::{Action, Episode, Fault, Span, Sweep, SweepAction};
+use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
 
 /// A retry tries at least so many times, and each of its trials so many.
 const OF_A_RETRY: u32 = 32;
 const OF_A_TRIAL: u32 = 2;
+/// A fault of a link is drawn with its other end, which must come out as it was.
+const MOST_DRAWS: usize = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Shift {
     pub plan: Plan,
     pub follow: Option<Ancestor>,
-    /// A search of the new episode could have drawn it, or it is no harsher than that episode's own faults.
+    /// A search of the new episode could have drawn it, or it has that episode's own faults.
     pub is_allowed: bool,
     /// Nothing says whether faults may come so early, or so late.
     pub margin: Option<Margin>,
@@ -47,16 +49,23 @@ pub struct Times {
     /// Its own faults, and those of the branch that the failure came from.
     #[serde(default)]
     written: Vec<Span>,
+    /// The failure had other faults than those, as after a shrink.
+    #[serde(default)]
+    written_differ: bool,
 }
 
 impl Times {
     pub fn of(episode: &Episode, failed: &Episode) -> Self {
         let branches = episode.branches.iter().filter(|it| failed.as_branch.iter().any(|fork| fork.name == it.name));
         let faults = episode.faults.iter().chain(branches.flat_map(|branch| &branch.faults));
+        let faults = Vec::from_iter(faults.cloned().sorted_by_key(|fault| fault.at_ns));
+        let [own, had] =
+            [&faults, &failed.faults].map(|all| Vec::from_iter(all.iter().map(|it| (it.at_ns, &it.action))));
         Self {
             fork_at_ns: episode.fork_at_ns.or(episode.after_setup.then_some(0)),
             sweeps: crate::explore::sweeps(episode),
-            written: pair(faults.cloned().sorted_by_key(|fault| fault.at_ns).as_slice(), episode.latency_ns),
+            written: pair(&faults, episode.latency_ns),
+            written_differ: !own.is_empty() && own != had,
         }
     }
 
@@ -95,7 +104,7 @@ impl Times {
         let last = turns(3).filter(|_| !windows_ns.iter().any(says_when));
         let last = last.filter_map(|turn| delayed(&firsts, [until_ns, run.end_ns], turn));
         let judged = |Moved { plan, old_ns, new_ns, end_ns }| Shift {
-            is_allowed: windows_ns.iter().any(|(_, window_ns)| could_be_drawn(&plan, *window_ns)),
+            is_allowed: windows_ns.iter().any(|rules| could_be_drawn(&plan, rules, episode)),
             margin: match end_ns >= until_ns {
                 true => Some(Margin::Last { depth_ns: run.end_ns - end_ns }),
                 false => (self.fork_at_ns.is_none() && new_ns < old_ns).then_some(Margin::First { depth_ns: new_ns }),
@@ -104,42 +113,78 @@ impl Times {
             follow: run.follow_until(old_ns.min(new_ns)),
             failed: None,
         };
-        let longer = turns(2).filter_map(|turn| {
-            let plan = self.lengthened(&run.plan, &windows_ns, episode.latency_ns, turn)?;
-            let follow = run.follow_until(extent_ns(&plan, 0)?[0]);
-            Some(Shift { plan, follow, is_allowed: true, margin: None, failed: None })
+        let harsher = turns(2).flat_map(|turn| self.harsher(episode, &run.plan, &windows_ns, turn)).map(|plan| {
+            let first_ns = [&plan, &run.plan].into_iter().filter_map(|it| Some(extent_ns(it, 0)?[0])).min();
+            Shift {
+                plan,
+                follow: run.follow_until(first_ns.unwrap_or(0)),
+                is_allowed: true,
+                margin: None,
+                failed: None,
+            }
         });
-        last.chain(whole).chain(later).map(judged).chain(longer).collect()
+        last.chain(whole).chain(later).map(judged).chain(harsher).collect()
     }
 
-    /// A plan with faults that last longer, as far as a sweep allows or the episode's own faults do.
-    fn lengthened(&self, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], latency_ns: u64, turn: u32) -> Option<Plan> {
+    /// Plans with longer or larger faults that a sweep could have drawn, or else the episode's own.
+    fn harsher(&self, episode: &Episode, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], turn: u32) -> Vec<Plan> {
         if !has_drawn(plan) {
-            let written =
-                |span: &Span| Vec::from_iter(self.written.iter().filter(|it| it.start.action == span.start.action));
-            let longer = lengthen(plan, |span| written(span).into_iter().map(length_ns).max().unwrap_or(0), turn)?;
-            let last_ns = self.written.iter().map(Span::end_ns).max();
-            return (Some(extent_ns(&longer, 0)?[1]) <= last_ns).then_some(longer);
+            return Vec::from_iter(self.written_differ.then(|| Plan { spans: self.written.clone(), ..plan.clone() }));
         }
-        windows_ns.iter().sorted_by_key(|(sweep, _)| Reverse(sweep.lasting_ns[1])).find_map(|&(sweep, window_ns)| {
-            let draws = |span: &Span| {
-                SweepAction::of(&span.start.action, latency_ns).is_some_and(|(kind, members)| {
-                    sweep.actions.contains(&kind) && members.iter().all(|it| sweep.members.contains(it))
-                })
+        let episode = &Episode { faults: Span::flatten(&self.written), ..episode.clone() };
+        let within = |&(sweep, window_ns): &(&Sweep, [u64; 2])| {
+            let longer = |turn| {
+                let longer =
+                    lengthen(plan, |span| kind_in(sweep, span, episode).map_or(0, |_| sweep.lasting_ns[1]), turn)?;
+                let [start_ns, end_ns] = extent_ns(&longer, 0)?;
+                Some(moved(&longer, 0, start_ns, start_ns.checked_sub(end_ns.saturating_sub(window_ns[1]))?))
+                    .filter(|fitted| could_be_drawn(fitted, &(sweep, window_ns), episode))
             };
-            let longer = lengthen(plan, |span| if draws(span) { sweep.lasting_ns[1] } else { 0 }, turn)?;
-            let [start_ns, end_ns] = extent_ns(&longer, 0)?;
-            let fitted = moved(&longer, 0, start_ns, start_ns.checked_sub(end_ns.saturating_sub(window_ns[1]))?);
-            could_be_drawn(&fitted, window_ns).then_some(fitted)
-        })
+            let resized = resize(longer(0).unwrap_or_else(|| plan.clone()), sweep, episode, turn);
+            longer(turn)
+                .into_iter()
+                .chain(resized.filter(|resized| could_be_drawn(resized, &(sweep, window_ns), episode)))
+        };
+        windows_ns.iter().flat_map(within).collect()
     }
 }
 
-fn could_be_drawn(plan: &Plan, [from_ns, until_ns]: [u64; 2]) -> bool {
-    let (drawn, written): (Vec<_>, Vec<_>) = plan.spans.iter().partition(|span| span.start.drawn);
-    let is_apart =
-        |span: &Span| written.iter().all(|it| it.end_ns() < span.start.at_ns || span.end_ns() < it.start.at_ns);
-    !drawn.is_empty() && drawn.iter().all(|it| from_ns <= it.start.at_ns && it.end_ns() <= until_ns && is_apart(it))
+/// Draws the sizes of a sweep's faults afresh, such as a delay or a clock's step, if they have any.
+fn resize(mut plan: Plan, sweep: &Sweep, episode: &Episode, turn: u32) -> Option<Plan> {
+    let (mut random, mut has_changed) = (Rand64::new(turn.into()), false);
+    let has_size = |span: &&mut Span| {
+        matches!(span.start.action.plain(), Action::Link(_) | Action::Disk(_) | Action::Throttle(_) | Action::Clock(_))
+    };
+    for span in plan.spans.iter_mut().filter(has_size) {
+        let Some(kind) = kind_in(sweep, span, episode) else { continue };
+        let (sweep, members) = (Sweep { actions: vec![kind], ..sweep.clone() }, span.start.action.members());
+        let mut drawn = std::iter::repeat_with(|| sweep.action(&mut random, members[0], episode)).take(MOST_DRAWS);
+        let Some(action) = drawn.find(|it| it.members() == members && *it != span.start.action) else { continue };
+        span.end = span.end.take().zip(action.undoing(episode.latency_ns)).map(|(end, action)| Fault { action, ..end });
+        (span.start.action, has_changed) = (action, true);
+    }
+    has_changed.then_some(plan)
+}
+
+/// The kind as which a sweep may draw a fault.
+fn kind_in(sweep: &Sweep, span: &Span, episode: &Episode) -> Option<SweepAction> {
+    let (kind, members) = SweepAction::of(&span.start.action, episode.latency_ns)?;
+    (span.start.drawn && sweep.actions.contains(&kind) && members.iter().all(|it| sweep.members.contains(it)))
+        .then_some(kind)
+}
+
+/// A shrink may have left its faults shorter and closer than the sweep draws them.
+fn could_be_drawn(plan: &Plan, &(sweep, [from_ns, until_ns]): &(&Sweep, [u64; 2]), episode: &Episode) -> bool {
+    let (mut drawn, written): (Vec<_>, Vec<_>) = plan.spans.iter().cloned().partition(|span| span.start.drawn);
+    drawn.dedup_by(|one, other| sweep.by_zone && one.start.at_ns == other.start.at_ns);
+    let fits = |(nth, span): (usize, &Span)| {
+        kind_in(sweep, span, episode).is_some()
+            && sweep.faults.is_none_or(|most| nth < most.into())
+            && sweep.room_from_ns(&drawn[..nth], &span.start.action).max(from_ns) <= span.start.at_ns
+            && span.end_ns() <= until_ns.min(span.start.at_ns + sweep.lasting_ns[1])
+            && written.iter().all(|it| it.end_ns() < span.start.at_ns || span.end_ns() < it.start.at_ns)
+    };
+    !drawn.is_empty() && drawn.iter().enumerate().all(fits)
 }
 
 /// Beside drawn faults, the file's own stay as they are.

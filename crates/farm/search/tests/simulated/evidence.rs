@@ -121,6 +121,19 @@ fn an_earlier_time_at_which_both_fail_is_a_set_up_only_if_it_reaches_the_start()
 }
 
 #[test]
+fn a_written_fault_is_not_given_the_length_of_another() {
+    let with_freezes = |seconds: &[u64], limit_ns| {
+        let actions = [Action::Freeze { member: 0 }, Action::Thaw { member: 0 }].into_iter().cycle();
+        let faults = seconds.iter().zip(actions).map(|(at, it)| Fault::new(at * SECOND, it)).collect();
+        Episode { faults, limit_ns, sweeps: Vec::new(), branches: Vec::new(), ..episode("") }
+    };
+    let (old, new) = (with_freezes(&[10, 12], 300 * SECOND), with_freezes(&[10, 14, 55, 85], 301 * SECOND));
+    let fails =
+        |is_new, _, seconds: &[u64]| (seconds.get(1)? - seconds[0] >= if is_new { 10 } else { 2 }).then_some("lost");
+    assert_eq!(retry_between(&old, &new, 0, fails).conclusion, Conclusion::Fixed);
+}
+
+#[test]
 fn a_longer_time_out_is_a_fix_only_if_no_fault_may_last_so_long() {
     let swept =
         Episode { branches: Vec::new(), ..episode("actions = ['freeze']\nfaults = 2\nlasting = ['1s', '15s']") };
@@ -141,4 +154,16 @@ fn a_longer_time_out_is_a_fix_only_if_no_fault_may_last_so_long() {
             assert_eq!(retry_between(&old, &new, 0, fails).conclusion, conclusion, "{drawn} {time_out}");
         }
     }
+}
+
+#[test]
+fn no_plan_mixes_the_rules_of_two_sweeps() {
+    let sweeps = "faults = 2\noverlap = 2\nlasting = ['1s', '4s']\n[[sweep]]\nname = 'outage'\ncount = 1\nfaults = 2";
+    let new = Episode { branches: Vec::new(), ..episode(sweeps) };
+    let freezes = (0..2).map(|member| Fault::drawn(5 * SECOND, Action::Freeze { member }));
+    let faults = freezes.chain((0..2).map(|member| Fault::drawn(7 * SECOND, Action::Thaw { member }))).collect();
+    let old = Episode { faults, sweeps: Vec::new(), limit_ns: new.limit_ns - 1, ..new.clone() };
+    let fails =
+        |is_new, _, seconds: &[u64]| (seconds.get(2)? - seconds[1] >= if is_new { 10 } else { 2 }).then_some("lost");
+    assert_eq!(retry_between(&old, &new, 0, fails).conclusion, Conclusion::Fixed);
 }
