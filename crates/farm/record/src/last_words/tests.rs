@@ -205,7 +205,8 @@ fn ginkgo_names_each_spec_that_failed() {
 fn pythons_runners_name_each_test_that_failed() {
     let bare = ["TestLeader.test_read | KeyError: 'leader'", "test_lost[3] | AssertionError: lost 3 writes"];
     for found in [sample!("pytest"), sample!("pytest-short")] {
-        assert_eq!(found, [format!("{} | test_kv.py:2", bare[0]), format!("{} | test_kv.py:6", bare[1])]);
+        let chain = bare[0].replace("| ", "| ValueError: invalid literal for int() with base 10: 'x' ... ");
+        assert_eq!(found, [format!("{chain} | test_kv.py:10, test_kv.py:2"), format!("{} | test_kv.py:6", bare[1])]);
     }
     assert_eq!(sample!("pytest-no-tb"), bare);
     let lost = "__main__.Kv.test_lost | AssertionError: Lists differ: [1, 2] != [1, 3] | unit.py:3";
