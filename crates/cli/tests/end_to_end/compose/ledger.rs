@@ -567,3 +567,14 @@ fn a_folder_of_which_others_mount_only_files_is_on_its_services_disk() {
     }
     scratch.lockstep(&["replay", "out/e"]).exits(0);
 }
+
+#[test]
+fn a_container_that_starts_again_knows_who_has_stopped_since_its_boot() {
+    let look = "sleep 5; for name in a b; do nslookup -type=a $name >&2 && echo $name || :; done; sleep 1d";
+    let server = service("sleep 1d", json!({}));
+    let scratch = project(json!({"a": server, "b": server, "app": setting_up(look, json!({}))}), &[]);
+    let faults = ["kill = 'a'", "restart = 'app'", "restart = 'a'", "kill = 'b'", "relaunch = 'app'"];
+    let faults = String::from_iter((1..).zip(faults).map(|(at_s, it)| format!("{{at = '{at_s}s', {it}}},")));
+    scratch.ends(&format!("duration = '20s'\nfault = [{faults}]"), "pass", "");
+    assert_eq!(scratch.stdout("e", "app"), "a\n");
+}

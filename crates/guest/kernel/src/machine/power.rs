@@ -49,6 +49,7 @@ pub(super) fn switch_on(boot: Boot) {
     BOOT.replace(Some(Rc::new(boot)));
     IS_ON.set(true);
     shutdown::note_power(true);
+    net::power_on();
     fs::power_on();
     ns::power_on();
     vfs::follow::power_on();

@@ -17,7 +17,7 @@ mod unix;
 
 pub use cuts::hear_cut;
 pub use netlink::Cookie;
-pub use network::{Network, flush, is_sending, power_off, quiet_acks, receive, reseed, set_absent};
+pub use network::{Network, flush, is_sending, power_off, power_on, quiet_acks, receive, reseed, set_absent};
 pub use proc_files::PROC_FILES;
 pub use unix::Names as UnixNames;
 

@@ -96,7 +96,17 @@ fn find(id: NamespaceId) -> Option<Rc<Network>> {
     if id == INITIAL { OF_MACHINE.borrow().upgrade() } else { NETWORKS.borrow().get(&id)?.upgrade() }
 }
 
+/// The services that have stopped. It outlasts the stack of a container that starts again.
+static ABSENT: Global<RefCell<Vec<u16>>> = Global::new(RefCell::new(Vec::new()));
+
+/// Comes before a boot's first stack is made.
+pub fn power_on() {
+    ABSENT.replace(machine::boot().service.absent.clone());
+}
+
 pub fn set_absent(member: u16, is_absent: bool) {
+    ABSENT.borrow_mut().retain(|other| *other != member);
+    ABSENT.borrow_mut().extend(is_absent.then_some(member));
     if let Some((network, all)) = find(INITIAL).zip(machine::boot().service.addressing.as_ref()) {
         for (address, _) in &all.members[usize::from(member)] {
             network.stack.borrow().set_absent(*address, is_absent);
@@ -116,7 +126,7 @@ impl Network {
         };
         let network = Self::new(stack.with_memory(boot.memory_bytes as usize));
         OF_MACHINE.replace(Rc::downgrade(&network));
-        boot.service.absent.iter().for_each(|member| set_absent(*member, true));
+        ABSENT.take().into_iter().for_each(|member| set_absent(member, true));
         network
     }
 
