@@ -459,6 +459,8 @@ fn a_wipe_is_owed_only_if_its_member_finds_again_what_it_had_shared() {
         ("mkdir -p /v/logs; echo up >> /v/logs/db; echo 1 > /v/ready; cat /v/ready", "pass", ""),
         ("echo 1 >> /v/rows; cat /v/rows", "incomplete", "what was written to a shared volume"),
         ("[ -e /v/done ] || touch /v/done", "incomplete", "what was written to a shared volume"),
+        ("[ -d /v/d ] || mkdir /v/d; echo >> /v/d/x", "incomplete", "what was written to a shared volume"),
+        ("/bin/mkdir /v/d || :; echo >> /v/d/x; ls /", "incomplete", "what was written to a shared volume"),
         ("echo /v/*; echo > /v/x", "incomplete", "what was written to a shared volume"),
     ] {
         sharing(&format!("touch /own; {script}")).ends(&after_5s("wipe = 'db'"), outcome, words);

@@ -28,7 +28,7 @@ impl Last {
     }
 
     fn require_vacant(&self, for_directory: bool) -> Result<()> {
-        if !self.is_plain() || self.find()?.inspect(|it| super::shared::wiping::note_found(it.inode())).is_some() {
+        if !self.is_plain() || self.find()?.inspect(|it| super::shared::wiping::note_clash(it.inode())).is_some() {
             return Err(Errno::EEXIST);
         }
         if self.slash && !for_directory { Err(Errno::ENOENT) } else { self.folder.require_changeable() }

@@ -126,6 +126,7 @@ impl Replica {
         };
         self.unsent.borrow_mut().in_order.extend([change].into_iter().chain(locks));
         super::unflushed::note_name();
+        names.iter().flat_map(|(_, inode)| *inode).for_each(super::wiping::note_named);
         let changed = names.iter().flat_map(|(last, inode)| [last.folder.inode()].into_iter().chain(*inode));
         for inode in changed {
             super::note_reshaped(inode);
