@@ -189,6 +189,7 @@ fn a_success_that_a_faults_signal_asked_for_is_no_verdict() {
     for (script, outcome) in [
         (format!("exec {yielding}"), "incomplete"),
         (format!("{yielding}; exit $?"), "incomplete"),
+        ("bash -c 'sleep 99 > /dev/null; false' | cat".to_owned(), "incomplete"),
         (format!("{yielding}; sleep 5"), "pass"),
         ("trap '' TERM; bash -c 'sleep 9; true'".to_owned(), "pass"),
     ] {

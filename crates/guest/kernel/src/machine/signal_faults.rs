@@ -33,6 +33,8 @@ struct Hit {
     left_ns: u64,
     /// Unless the signal asks for an end.
     reaction: Option<Reaction>,
+    /// It is in a pipeline, which may turn its end into a success.
+    is_filtered: bool,
 }
 
 impl Hit {
@@ -120,7 +122,14 @@ pub(super) fn send(name: &str, signal: u32) {
             let is_ambiguous = !ASKING_FOR_AN_END.contains(&signal) && !only_pauses(signal);
             let begun = earlier.iter().flat_map(|hit| &hit.reaction).find(|reaction| reaction.is_shutdown());
             let reaction = is_ambiguous.then(|| begun.cloned().unwrap_or_else(|| Reaction::new(process)));
-            HITS.borrow_mut().push(Hit { process: Rc::downgrade(process), signal, left_ns: SHUTDOWN_NS, reaction });
+            let is_filtered = channel::daemons::is_filtered(process);
+            HITS.borrow_mut().push(Hit {
+                process: Rc::downgrade(process),
+                signal,
+                left_ns: SHUTDOWN_NS,
+                reaction,
+                is_filtered,
+            });
         }
         // Only a real-time signal can be refused.
         let _ = signal::send(process, None, info);
@@ -232,6 +241,8 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     ends.retain(|end| end.code != code);
     if is_by_fault {
         ends.push(End::new(process, code, is_doubtful));
+        let is_filtered = HITS.borrow().iter().find(is_its_hit).is_some_and(|hit| hit.is_filtered);
+        ends.extend(is_filtered.then(|| End::new(process, 0, false)));
     }
 }
 
