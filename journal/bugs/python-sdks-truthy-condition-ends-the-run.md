@@ -7,4 +7,3 @@
 - **Test:** `only_pythons_sdk_may_give_any_value_as_a_condition`.
 - **Cost:** None.
 - **What failed, or was rejected:** To read every line so would pass a script's `"false"`.
-- **Not covered:** A forked child, which does not greet again.

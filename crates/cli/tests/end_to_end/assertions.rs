@@ -574,7 +574,12 @@ fn an_assertion_counts_once_whatever_kind_of_file_takes_it() {
 #[test]
 fn only_pythons_sdk_may_give_any_value_as_a_condition() {
     let (scratch, python) = (Scratch::new(), r#"{"antithesis_sdk": {"language": {"name": "Python"}}}"#);
-    for (first, value, outcome) in [(python, "[0]", "pass"), (python, "[]", "fail"), ("", "1", "incomplete")] {
+    for (first, value, outcome) in [
+        (python, "[0]", "pass"),
+        (python, "[]", "fail"),
+        ("", "1", "incomplete"),
+        ("", r#"1,"location":{"file":"a.py"}"#, "pass"),
+    ] {
         let script = format!("echo '{first}' $(echo $LINE | sed 's/false/{value}/') > /run/lockstep/assertions");
         with_false_always(&scratch, "m", &script, "", (outcome != "pass").into());
         assert_eq!(scratch.report("episode")["outcome"], outcome);

@@ -100,7 +100,8 @@ fn parse(line: &[u8]) -> serde_json::Result<Line> {
 impl Line {
     /// A script's `"false"` or `1` may mean the opposite of Python's.
     fn unless_ambiguous(self, has_python_sdk: bool) -> serde_json::Result<Self> {
-        let is_clear = has_python_sdk || self.antithesis_assert.as_ref().is_none_or(|it| it.condition.is_boolean());
+        let is_clear = has_python_sdk
+            || self.antithesis_assert.as_ref().is_none_or(|it| it.condition.is_boolean() || it.is_in_python());
         if is_clear { Ok(self) } else { Err(serde::de::Error::custom("expected a boolean as its `condition`")) }
     }
 
@@ -134,6 +135,11 @@ fn clipped(text: &str) -> &str {
 }
 
 impl Report {
+    /// A forked worker does not name its SDK again.
+    fn is_in_python(&self) -> bool {
+        self.location.as_ref().and_then(|it| it.file.as_ref()).is_some_and(|file| file.ends_with(".py"))
+    }
+
     /// As Python has it, whose SDK passes any value on.
     fn holds(&self) -> bool {
         match &self.condition {
