@@ -78,6 +78,10 @@ fn spells_of_a_full_disk_use_up_nobodys_attempts() {
         });
         fs::remove_file(&filler).unwrap();
     }
-    nodes.lockstep(&["exec", &eventually("it runs", running), "m", "--", "touch", "/go"]);
+    // The attempt that runs just after the last spell may have met it too.
+    eventually("it has ended", || {
+        running().inspect(|id| drop(nodes.lockstep(&["exec", id, "m", "--", "touch", "/go"])));
+        (nodes.batch("batch")["state"] == "finished").then_some(())
+    });
     assert_ne!(nodes.collect("batch", 0)[0]["flaky"], true);
 }
