@@ -26,3 +26,15 @@ and one more race: `an_idle_leader_neither_denies…` moved a store's files one 
 
 **Rejected.** Pinning the suite to as many cores as the host gives: that number changes by the minute, and every farm would see another machine in each run. Holding each test back until
 little is stolen: if the host withholds time even from one core, all 1,100 would wait in vain.
+
+## A search for rarer failures
+
+Several hundred tests and most reproducers ran on three cores at the lowest priority, beside loops that took each core for up to 2 s at random. None failed. These came from other runs, or from reading.
+
+| what could fail | why | change |
+|---|---|---|
+| any episode with no seed | each run was a new sample | [the same seeds in each run](seeds-of-tests.md#episodes) |
+| page copies after a fork, seen once | in all five branches a new page took 11 to 15 µs, not 2. The VM was minutes old, so we think that it had never used that memory. We could not repeat it | branches take turns, and so reuse pages. The product's estimate still missed 6 to 8 µs a page there |
+| servers on a port that was picked and let go | another test could be given it meanwhile | a socket that is bound, but does not listen, holds it |
+| two S3 servers at once | one pair in 1,000 had the same sockets in /tmp | each claims its ports |
+| spells of a full disk | the word to end could go to an attempt that was already lost | each attempt is told |
