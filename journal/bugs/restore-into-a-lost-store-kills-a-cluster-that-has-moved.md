@@ -6,3 +6,4 @@
 - **Fix:** For the first 10 s of a term, a restored farm neither fails nor removes a caller's cluster that it has yet to hear. A host that holds one is asked for its hosts, and the farm takes those. A move fences its old parts for good, so a part that answers is of the only living copy.
 - **Test:** `a_restored_farm_finds_a_cluster_that_has_moved_since_its_backup_and_fails_one_that_is_nowhere`.
 - **Cost:** In such a farm, a cluster that was lost between two leaders is failed up to 10 s later. One whose new host stays away for longer is still lost, as on any silent host.
+- **What the first fix missed:** A second tester, a model, showed a cluster that had ended meanwhile, one whose parts had changed places, and hosts that all came late. Agents now say where a part's cluster is unless it is fenced, every holder is asked, and the 10 s stand still while hosts are silent together. Those three were checked with separate processes, and have no test of their own.

@@ -210,8 +210,8 @@ class Cluster:
     def wait(self) -> Report:
         """Runs to the episode's verdict."""
         # One that runs only for a command, or up to some time, is about to pause.
-        status = self._status()
-        if status.batch is None and status.state in ("running", "paused"):
+        status = self._status_within_reach()
+        if status and status.batch is None and status.state in ("running", "paused"):
             self._or_verdict("resume", {"until_ns": None})
         while True:
             try:
@@ -221,7 +221,16 @@ class Cluster:
                     raise
             # A long wait can outlast a proxy's patience, so it gives up only if the farm is away.
             time.sleep(RETRY_GAP_S)
-            self._status()
+            self._status_within_reach()
+
+    def _status_within_reach(self) -> Status | None:
+        """A cluster has none while its only host is lost, and may come back."""
+        try:
+            return self._status()
+        except LockstepError as error:
+            if error.kind != "conflict":
+                raise
+            return None
 
     @contextlib.contextmanager
     def _pausing(self) -> Iterator[threading.Event]:

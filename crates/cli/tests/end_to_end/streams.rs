@@ -443,3 +443,16 @@ fn a_client_that_has_closed_holds_nothing_and_its_server_still_gets_all_that_it_
     farm.lockstep(&["resume", &id, "--until", "40m"]).ok();
     assert_eq!(farm.lockstep(&["logs", &id, "m"]).ok(), "200000");
 }
+
+#[test]
+fn a_server_that_writes_to_a_client_that_has_closed_is_soon_told() {
+    let farm = Farm::up(1);
+    let each =
+        "c.sendall(b'!')\ntry:\n  for _ in range(4): time.sleep(600); c.sendall(b'x')\nexcept OSError: print('told')";
+    let id = farm.start(&server("", each), &["--until", "10s"]);
+    let (_forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
+    TcpStream::connect(address).unwrap().read_exact(&mut [0]).unwrap();
+    await_pause(&farm, &id);
+    farm.lockstep(&["resume", &id, "--until", "55m"]).ok();
+    assert_eq!(farm.lockstep(&["logs", &id, "m"]).ok(), "told");
+}

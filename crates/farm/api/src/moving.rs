@@ -39,6 +39,8 @@ pub enum Step {
     /// Makes a prepared part from that snapshot, and leaves it fenced too. It waits longer for a transfer that seems to
     /// have stalled for each earlier try that has failed.
     Arrive { attempt: Move, failures: u32 },
+    /// For a farm that may have missed moves: answers with a spec that has the present agents, unless the part is fenced.
+    Locate,
 }
 
 /// A part that has been fenced.

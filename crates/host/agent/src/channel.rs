@@ -40,7 +40,7 @@ enum Activity {
     Idle,
     /// It is in use again. Its caller hears these once it holds the cluster, and the warps so far are logged.
     Waking(Vec<ChannelEvent>),
-    /// Nobody outside is left to see a warp. It stays open so that the server gets all that was sent.
+    /// Nobody outside is left to see a warp. It stays open so that the server gets all that was sent, unless it writes.
     Deserted,
 }
 
@@ -142,7 +142,7 @@ impl Channel {
     }
 
     pub fn wake(&mut self) {
-        if self.is_idle() {
+        if self.is_idle() || self.is_deserted() {
             self.activity = Activity::Waking(Vec::new());
         }
     }

@@ -49,18 +49,34 @@ impl Room {
             Some((Sharing::Temporary, free_bytes)) => (free_bytes.map(|bytes| bytes / 2), true),
         };
         let has_waited = is_impatient && self.waited(name) >= PATIENCE;
-        if !has_waited && most_bytes.is_none_or(|most_bytes| bytes <= most_bytes) {
+        let may_fit = most_bytes.is_none_or(|most_bytes| bytes <= most_bytes);
+        if !has_waited && may_fit {
             return Ok(());
         }
         self.waiting.lock().remove(name);
         let (mib, folder) = (bytes.div_ceil(1 << 20), self.folder.display());
         let twice = if self.sharing.get().is_some() { " twice" } else { "" };
-        Err(ErrorKind::DiskFull.because(format!("the disk of {folder} has no space for {mib} MiB{twice}")))
+        let kind = if may_fit { ErrorKind::StoreFull } else { ErrorKind::DiskFull };
+        Err(kind.because(format!("the disk of {folder} has no space for {mib} MiB{twice}")))
     }
 
     fn waited(&self, name: &str) -> Duration {
         let mut waiting = self.waiting.lock();
         waiting.retain(|_, since| since.elapsed() < MEMORY);
         waiting.entry(name.to_owned()).or_insert_with(Instant::now).elapsed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_has_only_waited_is_not_called_too_large() {
+        let room = Room::of(std::env::temp_dir());
+        room.share(Sharing::Lasting);
+        room.waiting.lock().insert("output".to_owned(), Instant::now() - PATIENCE);
+        let refusals = [1, u64::MAX].map(|bytes| room.check_worth_waiting("output", bytes, true).unwrap_err().kind);
+        assert_eq!(refusals, [ErrorKind::StoreFull, ErrorKind::DiskFull]);
     }
 }

@@ -62,7 +62,7 @@ impl Disk {
         Self { folder, uploads, callers_folders, since, most_bytes, saved_bytes: Mutex::new(saved_bytes), most_inodes }
     }
 
-    /// Whether the farm's objects are on it too. Another disk refuses only what is larger than all of it.
+    /// Whether the farm's objects are on it too.
     pub fn has_objects(&self) -> bool {
         self.uploads.is_some() || !self.callers_folders.is_empty()
     }

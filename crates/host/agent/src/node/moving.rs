@@ -47,6 +47,14 @@ pub struct Departure {
     packed: Option<(File, Remainder)>,
 }
 
+/// What moves have made of a part.
+#[derive(Default)]
+pub struct Standing {
+    is_fenced: bool,
+    /// Its cluster's agents, if those have changed since its launch.
+    agents: Option<Vec<Agent>>,
+}
+
 fn is_core_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == CORE_EXTENSION)
 }
@@ -77,6 +85,7 @@ impl Node {
     pub(super) async fn take_step(self: &Arc<Self>, id: ClusterId, step: Step) -> Result<Answer> {
         match step {
             Step::Describe => return self.spec_of(id).map(|spec| Answer::Spec(Box::new(spec))),
+            Step::Locate => return self.locate(id).map(|spec| Answer::Spec(Box::new(spec))),
             Step::Reach(peer) => reach(&peer).await?,
             Step::AwaitStreams => self.await_streams(id).await?,
             Step::CutStreams => self.cut_streams(id).await?,
@@ -85,6 +94,16 @@ impl Node {
             Step::Arrive { attempt, failures } => self.arrive(id, attempt, STALL * (failures + 1)).await?,
         }
         Ok(Answer::Done)
+    }
+
+    fn locate(&self, id: ClusterId) -> Result<LaunchSpec> {
+        let (spec, state): (LaunchSpec, _) = (link::decode(&self.part(id)?.1.spec)?, self.state.lock());
+        let standing = state.parts.get(&id).map(|held| &held.standing).filter(|it| !it.is_fenced).ok_or_else(ended)?;
+        Ok(LaunchSpec { agents: standing.agents.clone().unwrap_or(spec.agents), ..spec })
+    }
+
+    fn note_standing(&self, id: ClusterId, change: impl FnOnce(&mut Standing)) {
+        self.state.lock().parts.entry(id).and_modify(|held| change(&mut held.standing));
     }
 
     fn spec_of(&self, id: ClusterId) -> Result<LaunchSpec> {
@@ -114,6 +133,7 @@ impl Node {
     /// `from` is the placement under which the part has run. One that neither placement has stays fenced until it is removed.
     fn await_decision(self: &Arc<Self>, stay: &Stay, fence: Fence, from: Option<Placement>, Move { to, agents }: Move) {
         let (node, id) = (self.clone(), stay.id);
+        self.note_standing(id, |it| it.is_fenced = true);
         // Its peers may hear of the decision, and dial, long before it does.
         let name = format!("{id}-{:x}", to.0).into();
         self.host.0.network.iter().for_each(|network| network.reserve(&name));
@@ -121,9 +141,11 @@ impl Node {
             let placement = node.placement_after(id, to).await;
             node.state.lock().parts.entry(id).and_modify(|held| _ = held.departure.take_if(|it| it.to == to));
             if placement.is_some() && placement == from {
+                node.note_standing(id, |it| it.is_fenced = false);
                 fence.lift();
             } else if placement == Some(to) && agents.contains(&node.agent) {
                 hooks::move_step("decided").await;
+                node.note_standing(id, |it| *it = Standing { is_fenced: false, agents: Some(agents.clone()) });
                 fence.lift_among(name, agents.into_iter().map(peer).collect());
             }
         }));

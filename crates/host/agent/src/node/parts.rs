@@ -77,12 +77,13 @@ pub struct Held {
     pub streams: Streams,
     /// Set while a move keeps it fenced.
     pub departure: Option<Departure>,
+    pub standing: super::moving::Standing,
     _ends_stay: DropGuard,
 }
 
 impl Held {
     fn new(stay: Arc<Stay>, lineage: Arc<ForkLineage>) -> Self {
-        let (spec, ties, steps, part, meter, streams, departure) = Default::default();
+        let (spec, ties, steps, part, meter, streams, departure, standing) = Default::default();
         let (state, since) = (PartState::Preparing, Instant::now());
         Self {
             state,
@@ -100,6 +101,7 @@ impl Held {
             meter,
             streams,
             departure,
+            standing,
             _ends_stay: stay.over.clone().drop_guard(),
             stay,
         }
@@ -440,7 +442,9 @@ impl Node {
             match &mut record.reason {
                 Some(reason) if has_failed => *reason += &format!("; {lost}"),
                 _ if error.kind == ErrorKind::DiskFull && !self.disk.has_objects() => record.end(Cause::DiskFull, lost),
-                _ if error.kind == ErrorKind::DiskFull => record.end(self.blame_full_disk(id).await, lost),
+                _ if matches!(error.kind, ErrorKind::DiskFull | ErrorKind::StoreFull) && self.disk.has_objects() => {
+                    record.end(self.blame_full_disk(id).await, lost)
+                }
                 _ => record.end(Cause::HostFault, lost),
             }
         }

@@ -107,6 +107,7 @@ impl<'a> Inspector<'a> {
         self.leader.between_moves(id, |_| ()).await;
         let read = async {
             loop {
+                self.leader.farm().check_within_reach(id)?;
                 match self.read_status(id).await {
                     Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(STATUS_RETRY_GAP).await,
                     Err(_) => return self.wait(id).await,

@@ -6,7 +6,22 @@ use crate::farm::{
     solitude::FINDING_TIME,
     state::{Farm, Host, Presence},
 };
+use lockstep_api::{ClusterId, ErrorKind, Result};
 use std::time::Duration;
+
+impl Farm {
+    /// Fails if nothing but a `wait` or an order will end a cluster's limbo, so that no reader waits for that.
+    pub(in crate::farm) fn check_within_reach(&self, id: ClusterId) -> Result<()> {
+        let is_away = |host: &Host| host.presence() == Some(Presence::Unreachable) && !host.has_hung_up;
+        let mut hosts = self.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts).map(|part| &part.host);
+        let away = hosts.find(|name| self.limbo.contains_key(*name) && self.hosts.get(*name).is_some_and(is_away));
+        away.map_or(Ok(()), |name| {
+            Err(ErrorKind::Conflict.because(format!(
+                "host {name} is lost. Cluster {id} goes on if that comes back with it; `lockstep wait {id}` gives it up"
+            )))
+        })
+    }
+}
 
 impl Hosts<'_> {
     pub(super) fn may_be_cut_off(self, farm: &Farm) -> bool {

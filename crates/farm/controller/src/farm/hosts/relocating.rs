@@ -1,6 +1,6 @@
 //! A caller's cluster may have moved since the backup that a farm was restored from, and a lost store cannot say where.
 //!
-//! A move leaves its old parts fenced for good, so a part that takes commands is of the one living copy, and names its hosts.
+//! A move leaves its old parts fenced for good, so any other is of the one living copy, and names its hosts.
 //! Until agents have had a lease in which to come, such a cluster is neither failed where it was nor removed where it is.
 
 use super::{Hosts, LEASE};
@@ -10,8 +10,8 @@ use crate::farm::{
 };
 use lockstep_api::{
     ClusterId, Result,
-    link::{Agent, Answer, Command, PartState},
-    moving::Step,
+    link::{Agent, Answer, PartState},
+    moving::{Placement, Step},
 };
 use std::{sync::Arc, time::Duration};
 
@@ -23,18 +23,30 @@ impl Farm {
 }
 
 impl Leader {
-    /// Takes a cluster's hosts from one that holds it. Each of that host's heartbeats is another try.
-    pub(in crate::farm) async fn relocate(self: Arc<Self>, id: ClusterId, holder: String) -> Result<()> {
-        let call = |request| self.farm().call_host(&holder, id, request);
-        call(Command::Status.into()).await?;
-        let Answer::Spec(spec) = call(Step::Describe.into()).await? else { return Ok(()) };
+    /// Takes a cluster's hosts from one that holds it, if it may have moved, and says whether it may.
+    pub(in crate::farm) fn look_for(self: &Arc<Self>, farm: &Farm, id: ClusterId, holder: &str) -> bool {
+        let may_have_moved = farm.may_have_moved(id);
+        if may_have_moved {
+            let relocated = self.clone().relocate(id, holder.to_owned(), farm.clusters[&id].moves.placement);
+            self.spawn(async { drop(relocated.await) });
+        }
+        may_have_moved
+    }
+
+    async fn relocate(self: Arc<Self>, id: ClusterId, holder: String, placement: Placement) -> Result<()> {
+        let located = self.farm().call_host(&holder, id, Step::Locate.into());
+        let Answer::Spec(spec) = located.await? else { return Ok(()) };
         let farm = &mut *self.farm();
         let has_joined =
             |agent: &Agent| farm.hosts.get(&agent.name).is_some_and(|it| it.is_heard() && it.record.agent == *agent);
-        if farm.may_have_moved(id)
-            && farm.clusters[&id].part_on(&holder).is_none()
-            && spec.agents.iter().all(has_joined)
-        {
+        let is_misplaced = |it: &Cluster| {
+            let is_as_it_was = it.loss.is_none()
+                && !it.life.is_closing()
+                && it.moves.placement == placement
+                && it.moves.targets.is_empty();
+            is_as_it_was && it.hosts().iter().ne(spec.agents.iter().map(|agent| &agent.name))
+        };
+        if farm.clusters.get(&id).is_some_and(is_misplaced) && spec.agents.iter().all(has_joined) {
             farm.clusters.change_hosts(id, spec.agents.iter().map(|agent| agent.name.clone()));
             farm.clusters.modify(id, |cluster| {
                 cluster.parts.iter_mut().for_each(|part| part.standing = Standing::Held(PartState::Preparing));
@@ -50,7 +62,7 @@ impl Leader {
 
 impl Hosts<'_> {
     pub(super) fn age_unfound(self, farm: &mut Farm, tick: Duration) {
-        farm.hearing_time += tick;
+        farm.hearing_time += tick * u32::from(!farm.spares_callers);
         if farm.hearing_time >= LEASE {
             std::mem::take(&mut farm.unfound)
                 .into_iter()

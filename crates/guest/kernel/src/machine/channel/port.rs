@@ -16,6 +16,8 @@ pub(super) struct Traffic {
     last_ns: Cell<u64>,
     /// The agent has been told so, and may let the cluster warp.
     is_idle: Cell<bool>,
+    /// A connection's caller may go once its input has ended, and the agent then lets the cluster warp too.
+    is_connection: Cell<bool>,
     exchanges: RefCell<Exchanges>,
 }
 
@@ -24,6 +26,7 @@ impl Channel {
     pub(super) fn forward(self: &Rc<Self>, port: u16) -> Result<()> {
         let (connection, sent) = (net::connect_local(port)?, Rc::new(Cell::new(None)));
         net::reset_on_close(&connection, true);
+        self.traffic.is_connection.set(true);
         let (upstream, outcome) = (connection.clone(), sent.clone());
         self.spawn(move |channel| {
             let pumped = channel.receive_into(&upstream);
@@ -46,7 +49,7 @@ impl Channel {
 
     /// A connection is idle if nothing has moved of late, and the caller is known to have had all its answers.
     fn report_idleness(&self) -> Result<()> {
-        let Traffic { last_ns, is_idle, exchanges } = &self.traffic;
+        let Traffic { last_ns, is_idle, exchanges, .. } = &self.traffic;
         last_ns.set(clock::now());
         loop {
             self.wait_for(Events::PRI, || !is_idle.get() && exchanges.borrow().are_complete())?;
@@ -78,7 +81,8 @@ impl Channel {
         if let FromGuest::ChannelOutput { bytes, .. } = message {
             self.traffic.exchanges.borrow_mut().note(false, bytes);
         }
-        if self.note_traffic() { outbox::send_in_flight(message) } else { self.say(message) }
+        let may_be_deserted = self.traffic.is_connection.get() && self.input_ended.get();
+        if self.note_traffic() || may_be_deserted { outbox::send_in_flight(message) } else { self.say(message) }
     }
 
     /// Returns whether the channel was idle.

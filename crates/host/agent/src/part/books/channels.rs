@@ -4,7 +4,7 @@ use super::hearing::stream_of;
 use crate::{
     ChannelInput, ChannelOutput, ChannelTarget,
     channel::{Channel, Overdrawn},
-    part::{ChannelAct, Mailbox, world::World},
+    part::{ChannelAct, Mailbox, Request, world::World},
 };
 use lockstep_device::{FromGuest, ToGuest};
 use std::{
@@ -164,6 +164,13 @@ impl Channels {
         };
         let Some(channel) = self.open.get_mut(&id).filter(|channel| channel.slot == slot) else { return Ok(()) };
         match message {
+            FromGuest::ChannelOutput { bytes: [], .. } if channel.is_deserted() => {}
+            // A closed socket answers with a reset, which no warp may pass.
+            FromGuest::ChannelOutput { .. } if channel.is_deserted() => {
+                channel.wake();
+                let act = ChannelAct::Close("its client has gone".to_owned());
+                self.mailbox.post(Request::Channel { channel: id, act });
+            }
             FromGuest::ChannelOutput { stream, bytes, .. } => channel.output(stream_of(stream), bytes)?,
             FromGuest::ChannelFile { path, .. } => channel.file(path),
             FromGuest::Credit { bytes, .. } => channel.credit(bytes)?,

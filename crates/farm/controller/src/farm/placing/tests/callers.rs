@@ -179,3 +179,13 @@ async fn a_batch_that_is_named_by_dots_is_bad_input() {
     };
     Stores::new().term(usize::MAX, work).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_reader_is_told_at_once_that_the_only_host_is_lost_and_out_of_reach() {
+    let work = async |leader: &Arc<Leader>| {
+        let id = start(leader, &mut FakeAgent::join(leader, "only"), 0).await;
+        count_silence(leader, "only", Presence::Unreachable, 11).await;
+        crate::farm::Inspector::of(leader).status(id).await.unwrap_err().kind
+    };
+    assert_eq!(Stores::new().term(usize::MAX, work).await, Some(ErrorKind::Conflict));
+}
