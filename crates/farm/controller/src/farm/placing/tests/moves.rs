@@ -341,10 +341,9 @@ async fn a_restored_farm_finds_a_cluster_that_has_moved_since_its_backup_and_fai
             head,
             has_other_hosts,
         };
-        for answer in [status(0), Answer::Spec(spec.into())] {
-            let call = new.next_call().await;
-            new.answer(&call, Ok(answer));
-        }
+        let call = new.next_call().await;
+        assert!(matches!(call.request, Request::Move(Step::Locate)));
+        new.answer(&call, Ok(Answer::Spec(spec.into())));
         until(|| leader.farm().clusters[&moved].hosts() == ["new"]).await;
         let mut new = join();
         assert!(old.post_heartbeat() && new.post_heartbeat());
