@@ -6,3 +6,4 @@
 - **Test:** `a_client_that_has_closed_holds_nothing_and_its_server_still_gets_all_that_it_sent`.
 - **Rejected:** To close the channel would lose input that the server has yet to read. To take a socket that is missing from `/proc/net/tcp` for closed would let a warp pass a client that still waits, since a reading can skip entries.
 - **What failed:** The first version left the end of the input unflushed while it looked, so a half-closed client got no reply. Older tests showed it.
+- **Cost:** A paused cluster now pauses again a second after its client has closed, though the server may still be at work on that request. To run on until the server closes could take the cluster to its end.

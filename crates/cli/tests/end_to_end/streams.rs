@@ -456,3 +456,14 @@ fn a_server_that_writes_to_a_client_that_has_closed_is_soon_told() {
     farm.lockstep(&["resume", &id, "--until", "55m"]).ok();
     assert_eq!(farm.lockstep(&["logs", &id, "m"]).ok(), "told");
 }
+
+#[test]
+fn a_paused_cluster_does_not_warp_as_its_client_closes() {
+    let farm = Farm::up(1);
+    let id = farm.start(&server("", "c.sendall(b'!'); time.sleep(1800)"), &["--until", "10s"]);
+    let warps = farm.status(&id)["warps"].as_u64().unwrap();
+    let (_forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
+    TcpStream::connect(address).unwrap().read_exact(&mut [0]).unwrap();
+    await_pause(&farm, &id);
+    assert_eq!(farm.status(&id)["warps"], warps);
+}

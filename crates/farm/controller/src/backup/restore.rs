@@ -152,10 +152,12 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     }
     let summary = Summary { replaced_another: fence.found.farm != farm, ..Summary::of(&state, kept.len(), lost) };
     fence.replace(state).await?;
-    if let Err(error) = objects.delete_twins_before(epoch).await {
-        tracing::warn!(%error, "an earlier restore's twins are left for the next to delete");
-    }
+    objects.delete_twins_before(epoch).await.unwrap_or_else(leave_twins);
     Ok(summary)
+}
+
+fn leave_twins(error: lockstep_api::Error) {
+    tracing::warn!(%error, "an earlier restore's twins are left for the next to delete");
 }
 
 /// Has the farm go on from what its store still has.
@@ -164,5 +166,8 @@ pub async fn restore_as_it_is(objects: &Objects) -> Result<Summary> {
         async |found: Option<State>| found.ok_or_else(no_farm).and_then(|state| check_whole(&state).map(|()| state));
     let fence = Fence::raise(objects, None, vet).await?;
     let (summary, state) = (Summary::of(&fence.found, 0, Vec::new()), fence.found.clone());
-    fence.replace(state).await.map(|()| summary)
+    let epoch = fence.next_epoch()?;
+    fence.replace(state).await?;
+    objects.delete_unfinished_twins(epoch).await.unwrap_or_else(leave_twins);
+    Ok(summary)
 }

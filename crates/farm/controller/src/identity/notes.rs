@@ -71,11 +71,7 @@ fn write_note(folder: &Path, path: &Path, note: &Note) -> io::Result<()> {
     let earlier = serde_json::from_slice::<Note>(&old).ok();
     // A farm that is given up may yet be restored.
     if let Some(earlier) = earlier.as_ref().filter(|it| it.farm != note.farm && !it.revoked.is_empty()) {
-        write_note(
-            folder,
-            &path.with_extension(format!("{}.json", earlier.farm)),
-            &Note { seen: None, ..earlier.clone() },
-        )?;
+        write_note(folder, &path.with_extension(format!("{}.json", earlier.farm)), earlier)?;
     }
     // Controllers on one machine may share a note, and a follower is behind its leader.
     let noted = earlier.and_then(|old| old.seen).zip(note.seen);

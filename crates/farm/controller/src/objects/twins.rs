@@ -140,6 +140,15 @@ impl Objects {
         self.delete_all(earlier.map(|twin| twin.location).collect()).await
     }
 
+    /// Those of a restore that was cut short count for nothing.
+    pub(crate) async fn delete_unfinished_twins(&self, epoch: u64) -> lockstep_api::Result<()> {
+        if self.list(&WHOLE.into()).await?.iter().any(|mark| epoch_in(mark) == Some(epoch)) {
+            return Ok(());
+        }
+        self.delete_all(self.list(&folder_of(epoch).into()).await?.into_iter().map(|twin| twin.location).collect())
+            .await
+    }
+
     /// Has the twins of this state's last restore count, if any are left.
     pub(crate) async fn find_twins(&self, state: &State) -> lockstep_api::Result<()> {
         let in_epoch = state.position().epoch;

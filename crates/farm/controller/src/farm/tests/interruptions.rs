@@ -471,3 +471,18 @@ async fn a_leader_whose_look_at_the_store_hangs_gives_up_its_term() {
     let both = tokio::time::timeout(Duration::from_secs(60), async { tokio::join!(look, writer.run()) });
     assert!(matches!(both.await, Ok((Ok(Err(_)), Err(_)))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_given_up_leaves_no_twins() {
+    let (whole, backup) = farm().await;
+    for request in 0.. {
+        let store = whole.copy();
+        let view = Faulty::new(store.0.clone(), Fault { harm: Harm::Kill, is_applied: true, request });
+        let (objects, from) = (Objects::new(view.clone(), None), backup.objects());
+        assert!(view.stopped.run_until_cancelled(restore(&objects, &from)).await.is_none());
+        if !store.under("twins-1").await.is_empty() {
+            restore_as_it_is(&store.objects()).await.unwrap();
+            return assert!(store.under("twins-1").await.is_empty());
+        }
+    }
+}

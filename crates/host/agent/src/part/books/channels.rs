@@ -88,7 +88,8 @@ impl Channels {
     /// An idle connection does not hold back a cluster that a caller has sent on to some time.
     pub fn want_hold(&self, world: &World) -> bool {
         let holds = |channel: &Channel| !channel.is_idle() || world.control.until_ns().is_none();
-        !self.farewells.is_empty() || self.open.values().filter(|channel| !channel.is_deserted()).any(holds)
+        !self.farewells.is_empty()
+            || self.open.iter().any(|(id, it)| if it.is_deserted() { self.visitors.contains(id) } else { holds(it) })
     }
 
     pub fn is_any_waking(&self) -> bool {
