@@ -134,3 +134,61 @@ A model that wrote none of these read them, in the same way as the first. It ran
 | 8eb51ee9, 3bdf420b, fc5e090c, 27b51112 | The first, mixed and unlisted, deletes two scripts whose bugs 4342b1b6 mends and tests. The others change a comment, an import and a field. **Stands.** |
 | c178d138, 45bb196e | In existing tests they change only imports. **Stands.** |
 | 662507d2, 64fbfeb8 | The controllers of three tests get `--new-farm`, a follower among them, and five scripts find the project's Python. **Stands.** |
+
+## From 8801d050 to 89dfae3a
+
+The reader was a model that wrote none of these, and it worked in the same way as the first. It ran none of the Rust or Python tests.
+It ran the scripts that were deleted or narrowed, as they were at 8801d050, on a release build of 8c1e1681.
+
+| commit | looser | ruling |
+|---|---|---|
+| 89319b6e | the seeds of tests' episodes | Mixed with its hook in the controller, and unlisted. No assertion changes, but the runs of CI now all try one sample. See below. **Stands, looser over many runs.** |
+| 1683b734 | searches whose finding a test looks at | No assertion changes, but they get one seed, free computing and, but for one, one job. So no search by coverage is charged, no test replays what a charged or a parallel search found, and the tutorial is not run as it is written. **Looser.** |
+| 4d338646 | `status-in-a-cut-from-the-only-host-fails-its-clusters.sh` | Mixed. Deleted as mended, and it passes. Its successors are told what a knock found, so a knock that always said `Gone` would bring the bug back unseen. **Looser.** |
+| b20deea8 | `deletion-that-is-held-up-outlasts-a-restore.sh` | Mixed. Deleted as mended, and it passes. Its successor deletes more, three times over, but reads by a backup. No test has a leader serve a twin. **Slightly looser.** |
+| d12c317c | `the_hosts_page_copies_after_a_fork_are_not_charged` | Unlisted. The bound is the same, and charging every copy would still break it. But its branches now take turns, to avoid pages that a VM has never used. Copies to those are still mostly charged, and no test shows that. **Stands, slightly looser.** |
+| 51bd57c5 | `a_mute_covers_only_the_test_command_that_it_names` | Unlisted. The search that bf73edc1 had just added became a test of `is_muted_by` alone, with four patterns for one. Both are new since 8801d050. **Stands.** |
+
+| commit | the rest |
+|---|---|
+| e913f4f0 | The short check has teams, moves and SIGTERM. **Stricter.** |
+| 68f4c276 | A new test had passed without its fix. Its bound is on a paused clock. **Stricter.** |
+| 82ed53be, 62d6c7b8 | Exact causes gain words and places. **Stricter.** |
+| e693cbce, df7d49b9 | Exact causes gain the exception that was being handled, which they had required to be left out. That is a change of design. **Stands.** |
+| 5cddae26, f6dcf967, 25d816c1, 6aba14a1, bf73edc1 | Mixed. New tests gain cases, and lose none. **Stricter.** |
+| 279a5384 | Unlisted. Ports are held, or are on an address or in a namespace of the test's own. Same faults and assertions. **Stands.** |
+| cc424128 | The old test hung if the last spell of a full disk also took the next attempt, which it may. It has the same five spells, and still allows no `cluster-failed` and no `flaky`. **Stands.** |
+| 975647e6 | Its set-up leaned on a bug: the name of a service that had exited. Same assertions. **Stands.** |
+| 6b989a9a | The set-ups of three new tests, with the same assertions. No case now has a job exit before its pipeline is built, or a shutdown of 99 s. By their author, those had never passed. **Stands.** |
+| 73cff04a | A new test's agent follows a change of protocol, and now checks the request. **Stands.** |
+| b373a915, 6ed5201b, 5acf7388, 9d2a090d, 0312638b, fd5b229a, 7f659ea3 | In existing tests they change only the order of builds, imports, or where code is. The last four are mixed. **Stands.** |
+| 1d680e5b, 81aec945, 470cf561, 0312638b, 1d1de2d3, 0b5c4585 | Mixed. They delete seven scripts of mended bugs. Each passes, and has a test of the same case. That of 81aec945 has no reply of HTTP's, on which nothing depends. **Stands.** |
+| 2e17f663 | Mixed. It deletes a script that 5453f644 had added, and its test has that case and two more. The reader did not run it. **Stands.** |
+| ded8a00f, d92e1279, 0312638b, 9d2a090d | Mixed. Four scripts are narrowed to what is left of their bugs. Each old one passes and has a test, and each new one showed its bug in five runs of five. **Stands.** |
+| f4e76983 | The same for a fifth, whose old case 483cc3d6 tests. The reader's build was older than that fix. **Stands.** |
+
+### What fixed seeds cost
+
+- **Each run is as strict as before.** The seed is a hash of the test's name, and nobody chose one that passes.
+- **Many runs are no stricter than one.** A bug that one seed in 256 shows to a test was met in the end. Now it is met at once, or else not until somebody changes `TEST_SEED`, and nothing does so by itself. `checks/` and the reproducers still draw new seeds, and charged computing still varies.
+- **No test has lost its point,** among those that require two runs to differ. Within one scratch folder equal seeds stay equal, so a controller that always drew one seed would still fail `stored_trunks` and `kept_trunks`.
+- **Between two scratch folders, seeds differ whatever is drawn.** That weakens the inequalities of `a_second_run_starts_from_the_shelf_wherever_that_has_been_copied_and_replays_from_boot`. They still catch a trunk that is wrongly shared.
+- **A test's threads have no names,** so its lanes get the same seeds as one another.
+- **These tests' controller is not quite the one that ships.** The two differ by that one function.
+
+### Older changes that were looser
+
+An audit by models found fourteen between 4f9a60a0 and 9b1f49ad. The same reader looked at each test as it is now.
+
+| commit | now |
+|---|---|
+| b89b2ed1, 9dd57dfd, 00d881f8, 5af08532, 5bebe0cd, 5fb43f8a, 69701bb0, 47ede633 | **Made strict again,** in that order, by 6c3d199c, 2e88404f, 62cca7e0, 57f296a1, d1b35c92, 455a1d0d, aeff20c9 and 0a85cdea. |
+| 705aee53 | 34cc7751 allows the 404 only for a failed cluster's warp log, which went with its hosts. **Stands.** |
+| 40ae4e44 | `Farm::start` still has `--fresh`, in about 100 places. As many others start by default, and two tests of `stored_trunks` cover starts that use or store a trunk. None sets out to fork, enter or fault a cluster while its start is being stored. **Looser, and mostly covered.** |
+| eb3dd428 | The old test was wrong, since faults with no gap may rightly shrink to others. `a_search_draws_signals_and_ports_and_shrinks_to_the_two_that_matter` and the simulated searches have no least gap. None aims damage into a boot. **Stands, slightly looser.** |
+| e74e0c0a | With one store there is nothing to recover from, so refusal is the right answer. `farm_forgetting` requires it, and then all that was confirmed once the store is back. **Stands.** The reader did not match the other tests that went with etcd to successors. |
+| ccfb4ca5 | The scan of logs still excuses attempts that are lost during a fault of the store. b437e08e forbids them in each report, unless the store said "not found", and outside a fault the scan catches that. Left is an object that is wrongly missing during a fault. **Slightly looser, and mostly covered.** |
+| 44448c69, etcd over TLS | The refused controller is still killed at its first complaint. No other test shows that it does not lead later. **Looser, and not covered.** |
+| 44448c69, the detached search | f4d9e870 put its deadline back, and 0b85f8a7 gave each branch one of its own. No test bounds that search's speed. **Looser, and not covered.** |
+| 44448c69, the page's size | The page had grown by design, and the bounds on the log itself are the same. **Stands.** |
+| 2cde16b0, `PATIENCE_SECONDS = 1800` in `checks/main_job.py` | It has had that value since the file was made, so nothing was loosened. It only ends a hang, in a check that takes 980 s and is not in CI. That check times no takeover, which `checks/farm_rules.py` does. **Stands.** |
