@@ -36,7 +36,10 @@ static void *work(void *unused) {
     char *heap = calloc(BYTES, 1), text[64] = {0};
     volatile unsigned long sum = 0;
     unsigned long round = 0;
-    while (ticks < $ticks) { $loops }
+    while (ticks < $ticks) {
+        for (long at = 0; $sweeps && at < BYTES; at += 64) ((volatile char *)heap)[at]++;
+        $loops
+    }
     printf("%lu %lu %d\n", round, sum, heap[sum % BYTES]);
     free(heap);
     return NULL;
@@ -95,6 +98,7 @@ def generate(dice: random.Random) -> str:
         ticks=min(30, max(2, 200_000 // period_us)),
         threads=dice.choice([1, 1, 2, 3, 4]),
         timer=dice.choice(TIMERS),
+        sweeps=dice.randrange(2),
     )
 
 
