@@ -13,3 +13,4 @@
 **Cost.** Three small reads at each start.
 
 **What failed, or was rejected.** The first try listed `/etc` among the member's `files` without asking whether they have one, which lost the cluster.
+The second [met faults of the disk](kernels-rewrite-of-hosts-meets-a-disk-fault.md).

@@ -405,3 +405,14 @@ fn a_service_needs_no_privilege_to_signal_its_init() {
         [json!({"user": "9"}), json!({"cap_drop": ["ALL"]})].map(|keys| service("kill -CHLD 1; kill -9 1", keys));
     Scratch::new().compose(json!({"services": {"a": a, "b": b}})).with_images(&["run", "c.yaml"]).exits(0);
 }
+
+#[test]
+fn writing_those_files_anew_meets_no_fault_of_the_disk() {
+    let script = format!("test -e /again || {{ echo more >> /etc/hosts; touch /again; sync; }}; {SETUP}; sleep 1d");
+    let faults = "{at = '20s', disk = {member = 'a', fail = 1.0}}, {at = '30s', relaunch = 'a'}";
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"a": service(&script, json!({}))}}));
+    scratch.write("e.toml", format!("compose = 'c.yaml'\nduration = '1m'\nfault = [{faults}]"));
+    scratch.with_images(&["run", "e.toml"]).exits(1);
+    assert_eq!(scratch.report("e")["outcome"], "incomplete");
+}

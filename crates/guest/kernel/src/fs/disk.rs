@@ -137,11 +137,7 @@ pub(super) fn restore_names(boot: &Boot) {
 fn rewrite(inode: &Rc<Inode>, bytes: &[u8]) -> Result<()> {
     let (file, mut old) = (inode.regular().ok_or(Errno::EINVAL)?, vec![0; bytes.len() + 1]);
     let len = file.read(0, &mut Writer::kernel(&mut old))?;
-    if old[..len] == *bytes {
-        return Ok(());
-    }
-    let written = file.write(inode, 0, bytes.len(), &mut Reader::kernel(bytes))?;
-    if written == bytes.len() { file.resize(inode, written as u64) } else { Err(Errno::ENOSPC) }
+    if old[..len] == *bytes { Ok(()) } else { file.replace(inode, bytes) }
 }
 
 fn hosts(boot: &Boot) -> String {

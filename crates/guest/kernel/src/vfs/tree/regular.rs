@@ -141,6 +141,14 @@ impl Regular {
         Ok((next - offset) as usize)
     }
 
+    /// Gives it other contents beneath the file system, so no fault of the disk is met.
+    pub fn replace(&self, inode: &Rc<Inode>, bytes: &[u8]) -> Result<()> {
+        self.settle(inode)?;
+        self.extent.write(0, bytes.len(), &mut Reader::kernel(bytes))?;
+        self.release(bytes.len() as u64..Extent::BYTES);
+        self.extent.resize(bytes.len() as u64)
+    }
+
     fn write_piece(&self, inode: &Rc<Inode>, piece: &Range<u64>, from: &mut Reader) -> Result {
         let (piece, size) = (self.reserve_some(piece)?, self.size());
         let mut write = || self.extent.write(piece.start, (piece.end - piece.start) as usize, from);
