@@ -13,4 +13,4 @@ A bare `AssertionError` also has the `assert` that its traceback quotes as its m
 
 **Cost.** An earlier batch's verdicts are read if it matches only by another line. A line that moves in a program of the host's own is new once, if its member has uploads.
 
-**What is left.** Across two builds of a Rust or Go program, nothing that it prints tells another line from one that has moved.
+**What is left.** Across two builds of a Rust or Go program, nothing that it prints tells another line from one that has moved. An upload has its files' times, so a fresh checkout counts as another build.

@@ -138,8 +138,11 @@ fn a_line_has_moved_only_if_the_programs_have_changed() {
     let farm = Farm::up(1);
     let episode = "vars = { line = 0 }\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '/m']\n\
                    files = { '/m' = 'm' }\nenv = { LINE = '{line}' }";
-    for (night, line, edit) in [("mon", 3, ""), ("tue", 9, ""), ("wed", 4, "# edited")] {
-        farm.write("m", format!("{edit}\necho \"thread 'main' panicked at a.rs:$LINE:5:\"; echo lost; exit 1"));
+    for (night, line, edit) in [("mon", 3, Some("")), ("tue", 9, None), ("wed", 4, Some("# edited"))] {
+        // An upload has its file's time, so to write the same text again is an edit too.
+        if let Some(edit) = edit {
+            farm.write("m", format!("{edit}\necho \"thread 'main' panicked at a.rs:$LINE:5:\"; echo lost; exit 1"));
+        }
         let flags =
             ["run", "e.toml", "--batch", night, "--set", &format!("line={line}"), "-o", &format!("{night}.out")];
         farm.write("e.toml", episode).lockstep(&flags).exits(1);
