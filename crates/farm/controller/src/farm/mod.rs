@@ -75,6 +75,8 @@ const REVIVAL_GAP: Duration = Duration::from_secs(1);
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
         let leader = Self::new(controller, journal);
+        let twins = leader.objects().find_twins(&leader.journal.state());
+        twins.await?;
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
         let is_restored = leader.journal.state().restored_at_s().is_some();
         let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), is_restored, ..Farm::default() };

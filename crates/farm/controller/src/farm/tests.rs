@@ -205,7 +205,7 @@ async fn add_job_of(leader: &Arc<Leader>, episode: Episode, search: Option<Searc
     id
 }
 
-async fn add_callers(leader: &Leader) -> ClusterId {
+pub async fn add_callers(leader: &Leader) -> ClusterId {
     let id = ClusterId::random();
     add(
         leader,

@@ -150,10 +150,13 @@ impl Objects {
     }
 
     /// Has the twins of this state's last restore count, if any are left.
-    pub(crate) async fn find_twins(&self, state: &State) -> lockstep_api::Result<()> {
-        let in_epoch = state.position().epoch;
+    pub(crate) fn find_twins<'a>(&'a self, state: &State) -> impl Future<Output = lockstep_api::Result<()>> + use<'a> {
+        self.find_twins_in(state.position().epoch, state.restored_at_s().is_some())
+    }
+
+    async fn find_twins_in(&self, in_epoch: u64, is_restored: bool) -> lockstep_api::Result<()> {
         let is_known = self.store.look.lock().is_some_and(|look| look.in_epoch == in_epoch);
-        if is_known || self.folder.is_some() || state.restored_at_s().is_none() {
+        if is_known || self.folder.is_some() || !is_restored {
             return Ok(());
         }
         let mut found = self.list(&WHOLE.into()).await?.iter().filter_map(epoch_in).filter(|it| *it <= in_epoch).max();

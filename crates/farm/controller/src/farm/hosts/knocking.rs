@@ -76,3 +76,47 @@ impl Hosts<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::farm::{
+        Leader,
+        hosts::fake::FakeAgent,
+        tests::{Stores, add_callers},
+    };
+    use std::sync::Arc;
+
+    #[tokio::test]
+    async fn the_leader_knocks_at_a_host_that_it_does_not_hear_and_tells_its_agent_from_another() {
+        for (later_lives, expected) in [(0, Presence::Answers), (1, Presence::Gone)] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let agent = Agent { address: listener.local_addr().unwrap(), ..FakeAgent::describe("host") };
+            let answer = link::knock(agent.incarnation + later_lives);
+            tokio::spawn(async move {
+                while let Ok((mut stream, _)) = listener.accept().await {
+                    let _ = stream.read_exact(&mut answer.clone()).await;
+                    let _ = stream.write_all(&answer).await;
+                }
+            });
+            let work = async |leader: &Arc<Leader>| {
+                let joined = FakeAgent::join_as(leader, agent, Vec::new()).unwrap();
+                add_callers(leader).await;
+                joined.hang_up();
+                let found = async {
+                    loop {
+                        sleep(Duration::from_millis(10)).await;
+                        // On a slow machine a knock may time out.
+                        if let Some(found @ (Presence::Answers | Presence::Gone)) =
+                            leader.farm().hosts["host"].knocks[1]
+                        {
+                            return found;
+                        }
+                    }
+                };
+                tokio::select! { never = Hosts::of(leader).keep_knocking() => match never {}, found = found => found }
+            };
+            assert_eq!(Stores::new().term(usize::MAX, work).await, Some(expected));
+        }
+    }
+}

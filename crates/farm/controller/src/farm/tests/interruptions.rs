@@ -486,3 +486,15 @@ async fn a_restore_that_is_given_up_leaves_no_twins() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_serves_a_result_that_a_late_deletion_has_left_only_the_twin_of() {
+    let (store, backup) = farm().await;
+    restore(&store.objects(), &backup.objects()).await.unwrap();
+    let results = Vec::from_iter(store.under("v1/results").await.into_keys());
+    let id = results[0].split('/').nth(2).unwrap().parse().unwrap();
+    for name in results {
+        store.0.delete(&name.into()).await.unwrap();
+    }
+    assert!(lead(store.objects(), async |leader| Inspector::of(leader).wait(id).await).await.unwrap().report.is_some());
+}
