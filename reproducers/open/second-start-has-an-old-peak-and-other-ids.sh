@@ -12,7 +12,7 @@ export XDG_CACHE_HOME=$work/cache XDG_STATE_HOME=$work/state TMPDIR=$work/tmp
 unset LOCKSTEP_SERVER
 mkdir tmp src && cd src || exit 2
 mkdir -p images/box_1/bin && cp /bin/busybox images/box_1/bin/ || exit 2
-for name in $(/bin/busybox --list | grep -vx busybox); do ln -s busybox images/box_1/bin/$name; done
+for name in $(/bin/busybox --list | grep -vx busybox); do ln -s busybox images/box_1/bin/"$name"; done
 size=60000000 hook='{command: "true"}'; [ "${CONTROL:-}" = 1 ] && size=0 hook=
 cat > images/box_1/s <<E
 sleep 1d & echo child \$! peak \$((\$(cat /sys/fs/cgroup/memory.peak) >> 20)) MiB; head -c $size /dev/zero > /dev/shm/f; wait
