@@ -600,7 +600,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [overlay-not-flushed-when-namespace-ends](overlay-not-flushed-when-namespace-ends.md) | An overlay that went with its namespace was never flushed | mended |
 | [override-of-a-mount-keeps-read-only](override-of-a-mount-keeps-read-only.md) | An override of a mount kept the old `:ro` | mended |
 | [override-of-a-tmpfs-or-secret-mounts-both](override-of-a-tmpfs-or-secret-mounts-both.md) | An override of a tmpfs or a secret mounted both | mended |
-| [overwrite-does-not-meet-a-full-disk](overwrite-does-not-meet-a-full-disk.md) | An overwrite did not meet a `full` disk | mended |
+| [overwrite-does-not-meet-a-full-disk](overwrite-does-not-meet-a-full-disk.md) | An overwrite did not meet a `full` disk | judged right |
 | [overwriting-given-file-runs-out-of-memory](overwriting-given-file-runs-out-of-memory.md) | Scattered overwrites of a given file gave a false kill for memory | mended |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | narrowed |
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |

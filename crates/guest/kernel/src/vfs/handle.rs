@@ -200,7 +200,6 @@ impl Handle {
             shared::note_write(self.inode());
         } else if self.inode().volume.is_disk() {
             shared::wiping::note_change_of_disk();
-            machine::note_disk_use(lockstep_device::DiskRequest::Room);
         }
         note_modified(path);
         super::follow::note_written(self.inode(), start..start + written as u64);
