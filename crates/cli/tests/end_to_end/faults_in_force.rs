@@ -294,13 +294,13 @@ fn a_fault_that_is_held_up_or_unseen_until_the_verdict_is_owed() {
 }
 
 #[test]
-fn a_write_back_meets_the_fault_of_its_own_time_and_an_overwrite_meets_a_full_disk() {
+fn a_write_back_meets_the_fault_of_its_own_time_and_an_overwrite_meets_no_full_disk() {
     let scratch = Scratch::new();
     for (then, faults, outcome) in [
         ("true", &[(5, ", fail = 1.0")][..], "pass"),
         ("true", &[(5, ", stall = true"), (60, "")], "pass"),
         ("sync /etc", &[(5, ", flush = '1ms'"), (10, ""), (90, ", fail = 1.0")], "incomplete"),
-        ("echo b 1<> /a", &[(5, ", full = true")], "pass"),
+        ("echo b 1<> /a", &[(5, ", full = true")], "incomplete"),
     ] {
         let each = |(at_s, keys): &(u8, &str)| format!("{{at = '{at_s}s', disk = {{member = 's'{keys}}}}},");
         let (faults, script) =
