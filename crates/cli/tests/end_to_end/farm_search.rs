@@ -61,6 +61,8 @@ fn a_search_shares_the_farm_and_goes_on_when_a_host_and_the_leader_die() {
     let collected = nodes.lockstep(&["collect", "hunt", "--json"]).exits(1);
     let found: Value = serde_json::from_str(&collected.stdout).unwrap();
     assert!(nodes.read(&format!("{}/victim.stdout", found["folders"][0].as_str().unwrap())).contains("booted twice"));
+    let replayed: Value = nodes.lockstep(&["replay", "out/e.failure-1", "--json"]).exits(1).stdout.parse().unwrap();
+    assert!(replayed["digest"].is_string() && replayed["digest"] == nodes.report("e.failure-1")["digest"]);
 }
 
 #[test]
