@@ -38,3 +38,14 @@ assert os.WTERMSIG(os.wait()[1]) == signal.SIGBUS";
     let member = verdict_member("m", &["python3", "-c", program]);
     Scratch::new().run(&format!("computing = 'free'\nguest_faults = true\n{member}"), &[]).ok();
 }
+
+#[test]
+fn with_free_computing_a_resident_size_shows_pages_as_they_are_filled() {
+    let program = "import mmap
+heap, resident = mmap.mmap(-1, 32 << 20, mmap.MAP_PRIVATE), lambda: int(open('/proc/self/statm').read().split()[1]) >> 8
+resident(); before = resident()
+for at in range(0, 32 << 20, 4096): heap[at] = 1
+assert resident() - before > 24";
+    let member = verdict_member("m", &["python3", "-c", program]);
+    Scratch::new().run(&format!("computing = 'free'\n{member}"), &[]).ok();
+}

@@ -71,13 +71,14 @@ fn resident(space: &mm::AddressSpace) -> Resident {
 
 impl Process {
     /// Its mapped and its resident bytes. Redis asks ten times a second, so an answer stands while little can have changed.
+    /// Only CPU time tells that, and free computing takes none.
     pub fn recent_memory_bytes(&self) -> (usize, Resident) {
         let Some(space) = self.space() else { return Default::default() };
         let mapped_bytes = space.mapped_bytes();
         let (cpu_ns, at_ns) = (self.survey_threads(|_| self.cpu_ns()), sched::clock::now());
         let stands = |old: &Sample| {
             let is_fresh = cpu_ns < old.cpu_ns + SAMPLE_CPU_NS && at_ns < old.at_ns + SAMPLE_AGE_NS;
-            old.mapped_bytes == mapped_bytes && (is_fresh || cpu_ns == old.cpu_ns)
+            !machine::boot().free_computing && old.mapped_bytes == mapped_bytes && (is_fresh || cpu_ns == old.cpu_ns)
         };
         let take = || {
             space.measure_stack();
