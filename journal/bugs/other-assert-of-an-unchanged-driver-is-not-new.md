@@ -14,3 +14,5 @@ A bare `AssertionError` also has the `assert` that its traceback quotes as its m
 **Cost.** An earlier batch's verdicts are read if it matches only by another line. A line that moves in a program of the host's own is new once, if its member has uploads.
 
 **What is left.** Across two builds of a Rust or Go program, nothing that it prints tells another line from one that has moved. An upload has its files' times, so a fresh checkout counts as another build.
+
+**Open** in those cases, as `reproducers/open/other-assert-of-an-unchanged-driver-is-not-new.sh` shows. A digest without times was not built.
