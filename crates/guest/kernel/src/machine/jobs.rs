@@ -66,19 +66,16 @@ pub(super) fn note_end(process: &Process) {
 
 impl Run {
     /// Whether a process that is left behind may be what the command was for. It is a helper if it has been told to end, or
-    /// if it shows no sign of a daemon and the command went on without it.
+    /// if it shows no sign of a daemon and is a filter or a watchdog's timer. Any other looks just like an idle worker.
     fn may_be_server(&self, left: &Rc<Process>) -> bool {
         let line =
             Vec::from_iter(core::iter::successors(Some(left.clone()), |it| it.parent().filter(|it| it.is_alive())));
         let eldest = line.last().unwrap_or(left);
         let is_dismissed = |it: &Rc<Process>| self.dismissed.contains(&it.pid);
-        let age_ns = clock::now() - eldest.started_ns;
-        // A server that is still starting has no sign yet, and is busy.
-        let has_settled = match age_ns < SECOND_NS {
-            true => self.last_done > eldest.pid && left.threads().iter().all(|thread| thread.name() == b"sleep"),
-            false => left.cpu_ns() < age_ns / 2,
-        };
-        !line.iter().any(is_dismissed) && (daemons::shows_sign(left) || !has_settled && !daemons::is_filter(left))
+        let is_timer = clock::now() - eldest.started_ns < SECOND_NS
+            && self.last_done > eldest.pid
+            && left.threads().iter().all(|thread| thread.name() == b"sleep");
+        !line.iter().any(is_dismissed) && (daemons::shows_sign(left) || !is_timer && !daemons::is_filter(left))
     }
 }
 
