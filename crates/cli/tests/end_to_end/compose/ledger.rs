@@ -440,14 +440,13 @@ fn a_job_excuses_a_servers_early_end_only_if_it_may_have_asked_for_that() {
 #[test]
 fn a_job_may_leave_a_helper_behind_but_no_server() {
     let jobs = [
-        "while sleep 1; do :; done & sleep 5",
         "(sleep 60; kill $$) & sleep 0.1; kill $!",
         "(trap 'sleep 9' TERM; nc -l -p 80 & wait) & sleep 2; kill $!",
         "echo last | (sleep 1; cat) & sleep 0.1",
     ];
     let services = (0..).zip(jobs).map(|(nth, script)| (format!("job{nth}"), service(script, json!({}))));
     project(services.collect(), &[]).ends("", "pass", "");
-    for script in ["nc -l -p 80 & sleep 5", "setsid sleep 1d & sleep 5"] {
+    for script in ["nc -l -p 80 & sleep 5", "setsid sleep 1d & sleep 5", "while sleep 1; do :; done & sleep 5"] {
         let services = json!({"db": service(script, json!({})), "job": service("true", json!({}))});
         project(services, &[]).ends("", "incomplete", "db was no job");
     }
