@@ -201,6 +201,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | mended |
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
 | [drawn-undoing-ends-a-guests-stop](drawn-undoing-ends-a-guests-stop.md) | The undoing of a drawn stop ended a guest's own | mended |
+| [driver-that-dies-of-a-term-before-tee-passes](driver-that-dies-of-a-term-before-tee-passes.md) | A driver that died of a fault's `TERM` before `\| tee` passed | mended |
 | [driver-that-exits-0-for-a-faults-term-passes](driver-that-exits-0-for-a-faults-term-passes.md) | A driver that exited with 0 for a fault's `TERM` passed | mended |
 | [drivers-exec-cuts-output-and-exits-with-0](drivers-exec-cuts-output-and-exits-with-0.md) | A driver's `exec` cut its output and exited with 0 | mended |
 | [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
@@ -275,6 +276,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failure during a shutdown passed | mended |
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
+| [false-assertion-by-another-name-still-passes](false-assertion-by-another-name-still-passes.md) | Three more ways to `sdk.jsonl` were not heard | mended |
 | [false-assertion-in-a-mounted-file-passes](false-assertion-in-a-mounted-file-passes.md) | A false assertion passed if `sdk.jsonl` was a mount of another file | mended |
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
 | [false-assertion-through-a-fifo-passes](false-assertion-through-a-fifo-passes.md) | A false assertion passed if `sdk.jsonl` was a FIFO, a device or a link to `/dev/stdout` | mended |
@@ -333,6 +335,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [free-computing-counts-no-page-of-code](free-computing-counts-no-page-of-code.md) | With free computing, code is in no figure of memory | open |
 | [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file were in no figure | mended |
 | [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
+| [free-computing-misses-a-grown-mapping](free-computing-misses-a-grown-mapping.md) | With free computing, loads from a grown mapping are in no figure | open |
+| [free-computing-shows-a-stale-resident-size](free-computing-shows-a-stale-resident-size.md) | With free computing, a resident size was stale | mended |
 | [free-kubeadm-boots-differ](free-kubeadm-boots-differ.md) | With free computing, one seed gave each kubeadm boot another digest | mended |
 | [free-wait-that-counts-its-rounds-differs](free-wait-that-counts-its-rounds-differs.md) | With free computing, a wait that counts its rounds gives another digest each time | open |
 | [freeze-makes-a-signals-death-a-failure](freeze-makes-a-signals-death-a-failure.md) | Other faults used up a wrapper's time to pass a signal's code on | mended |
@@ -373,6 +377,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run \| tee`, saved only the first running episode | mended |
 | [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
 | [harmless-exception-merges-failures](harmless-exception-merges-failures.md) | Another thread's harmless exception merges two failures | mended |
+| [harmless-threads-traceback-makes-another-cause](harmless-threads-traceback-makes-another-cause.md) | A harmless thread's traceback makes another cause | open |
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
 | [help-for-common-slips-misleads](help-for-common-slips-misleads.md) | The help for slips in an episode file named Rust types, or pointed the wrong way | mended |
 | [history-misjudges-enum-keys-async-calls-and-large-floats](history-misjudges-enum-keys-async-calls-and-large-floats.md) | `History` recorded something else than the driver did | mended |
@@ -413,8 +418,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [interrupted-fork-keeps-its-copies](interrupted-fork-keeps-its-copies.md) | A caller that hung up while the store stalled left its clusters behind | mended |
 | [java-cannot-read-the-input-of-exec](java-cannot-read-the-input-of-exec.md) | Java could not read the input of `exec` | mended |
 | [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | mended |
-| [job-that-leaves-a-helper-is-no-job](job-that-leaves-a-helper-is-no-job.md) | A job that left any process behind was no job | mended |
+| [job-that-leaves-a-helper-is-no-job](job-that-leaves-a-helper-is-no-job.md) | A job that leaves a helper running is no job | open |
 | [jobs-limit-is-passed](jobs-limit-is-passed.md) | Searches and sweeps ran more clusters than `--jobs` | mended |
+| [joined-agent-gives-up-in-a-shortage-of-ups-disk](joined-agent-gives-up-in-a-shortage-of-ups-disk.md) | An agent that had joined `up` gave up in a shortage of its disk | mended |
 | [json-flag-gives-text-for-bad-arguments](json-flag-gives-text-for-bad-arguments.md) | With `--json`, a bad argument's error was plain text | mended |
 | [junit-drops-the-tests-of-a-driver-that-did-not-exit](junit-drops-the-tests-of-a-driver-that-did-not-exit.md) | JUnit dropped the tests of a driver that had not exited | mended |
 | [junit-fails-a-go-test-of-an-episode-that-passed](junit-fails-a-go-test-of-an-episode-that-passed.md) | JUnit failed a Go test of an episode that passed | mended |
@@ -429,6 +435,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [kept-trunks-use-up-an-agents-descriptors](kept-trunks-use-up-an-agents-descriptors.md) | Kept trunks used up an agent's descriptors | mended |
 | [kept-trunks-use-up-an-agents-processes](kept-trunks-use-up-an-agents-processes.md) | Kept trunks could use up an agent's processes | mended |
 | [kernel-tables-escape-memory-cap](kernel-tables-escape-memory-cap.md) | A program that grew its kernel's tables failed the cluster | mended |
+| [kernels-rewrite-of-hosts-meets-a-disk-fault](kernels-rewrite-of-hosts-meets-a-disk-fault.md) | The kernel's own rewrite of `/etc/hosts` counted as meeting a fault | mended |
 | [kill-before-start-panics-kernel](kill-before-start-panics-kernel.md) | Killing a member before its `start` panicked its kernel at the end | mended |
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
 | [killed-group-of-hold-leaves-a-daemon](killed-group-of-hold-leaves-a-daemon.md) | SIGKILL of `hold`'s whole group left a daemon | mended |
@@ -526,6 +533,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
 | [mapping-on-a-shared-volume-cannot-become-writable](mapping-on-a-shared-volume-cannot-become-writable.md) | A mapping on a shared volume could not be made writable | mended |
 | [member-frozen-from-its-start-never-runs-and-passes](member-frozen-from-its-start-never-runs-and-passes.md) | A member that was frozen from its start never ran, and passed | mended |
+| [member-frozen-in-its-skew-never-runs-and-passes](member-frozen-in-its-skew-never-runs-and-passes.md) | A member that is frozen in its skew never runs, and passes | open |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
@@ -588,7 +596,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [operators-batch-for-a-team-is-called-damaged](operators-batch-for-a-team-is-called-damaged.md) | The operator's batch for a team was called damaged | mended |
 | [operators-open-requests-stop-every-teams-runs](operators-open-requests-stop-every-teams-runs.md) | The operator's open requests stopped every team's runs | mended |
 | [orders-say-that-a-starting-cluster-has-ended](orders-say-that-a-starting-cluster-has-ended.md) | Orders said that a starting cluster had ended | mended |
-| [other-assert-of-an-unchanged-driver-is-not-new](other-assert-of-an-unchanged-driver-is-not-new.md) | Another bare assertion of one file is not new | open |
+| [other-assert-of-an-unchanged-driver-is-not-new](other-assert-of-an-unchanged-driver-is-not-new.md) | Another bare assertion of one file was not new | open |
 | [other-group-starves-a-nicer-thread](other-group-starves-a-nicer-thread.md) | Another group's waiting thread starved a nicer thread | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
 | [other-users-can-read-and-supply-a-shelfs-trunks](other-users-can-read-and-supply-a-shelfs-trunks.md) | Other users could read and supply the trunks on an open shelf | mended |
@@ -600,7 +608,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [overlay-not-flushed-when-namespace-ends](overlay-not-flushed-when-namespace-ends.md) | An overlay that went with its namespace was never flushed | mended |
 | [override-of-a-mount-keeps-read-only](override-of-a-mount-keeps-read-only.md) | An override of a mount kept the old `:ro` | mended |
 | [override-of-a-tmpfs-or-secret-mounts-both](override-of-a-tmpfs-or-secret-mounts-both.md) | An override of a tmpfs or a secret mounted both | mended |
-| [overwrite-does-not-meet-a-full-disk](overwrite-does-not-meet-a-full-disk.md) | An overwrite did not meet a `full` disk | judged right |
+| [overwrite-does-not-meet-a-full-disk](overwrite-does-not-meet-a-full-disk.md) | An overwrite does not meet a `full` disk | judged right |
 | [overwriting-given-file-runs-out-of-memory](overwriting-given-file-runs-out-of-memory.md) | Scattered overwrites of a given file gave a false kill for memory | mended |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | narrowed |
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
@@ -617,6 +625,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [passing-shortage-makes-a-kind-too-large-for-good](passing-shortage-makes-a-kind-too-large-for-good.md) | A passing shortage made a kind need a whole host for good | mended |
 | [pasted-mute-with-an-or-mutes-every-failure](pasted-mute-with-an-or-mutes-every-failure.md) | A pasted mute with two bars in it muted every failure | mended |
 | [patched-calls-fail-a-self-check](patched-calls-fail-a-self-check.md) | A program that checked its own code saw patched calls (narrowed) | open |
+| [paused-cluster-warps-when-a-forward-client-closes](paused-cluster-warps-when-a-forward-client-closes.md) | A paused cluster warped when a `forward` client closed | mended |
 | [paused-host-hangs-exec-logs-and-forward](paused-host-hangs-exec-logs-and-forward.md) | A paused host hung `exec`, `logs` and `forward` | mended |
 | [paused-leader-and-stalled-s3-lose-every-cluster](paused-leader-and-stalled-s3-lose-every-cluster.md) | A paused leader and a stalled S3 together lost every cluster | mended |
 | [paused-leader-deletes-restored-results](paused-leader-deletes-restored-results.md) | A paused leader deleted restored results | mended |
@@ -638,7 +647,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [post-start-runs-again-at-each-restart](post-start-runs-again-at-each-restart.md) | `post_start` hooks ran again at each restart | mended |
 | [power-loss-after-a-freeze-spares-a-shared-volume-and-passes](power-loss-after-a-freeze-spares-a-shared-volume-and-passes.md) | A power loss after a freeze spared a shared volume, and passed | mended |
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
-| [power-loss-spares-a-partly-shared-folder](power-loss-spares-a-partly-shared-folder.md) | A power loss spares a folder of which another service mounts a part | open |
+| [power-loss-spares-a-partly-shared-folder](power-loss-spares-a-partly-shared-folder.md) | A power loss spared a folder of which another service mounts a part | open |
 | [preemption-exhausts-host-mappings](preemption-exhausts-host-mappings.md) | Preemption used up the host's mappings | mended |
 | [private-copy-is-overwritten-by-write](private-copy-is-overwritten-by-write.md) | A private page that was stored to was overwritten by a later `write` | mended |
 | [private-mapping-differs-after-a-fork](private-mapping-differs-after-a-fork.md) | A private mapping once showed other data after a fork of the cluster | mended |
@@ -794,6 +803,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
 | [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | mended |
 | [restore-signs-a-signed-out-session-in-again](restore-signs-a-signed-out-session-in-again.md) | A restore signed a session in again | mended |
+| [restore-that-is-given-up-leaves-its-twins](restore-that-is-given-up-leaves-its-twins.md) | A restore that was given up left its twins | mended |
 | [restore-that-is-run-again-drops-every-token](restore-that-is-run-again-drops-every-token.md) | A restore that was run again dropped every token | mended |
 | [restore-turns-a-cancelled-search-into-a-clean-one](restore-turns-a-cancelled-search-into-a-clean-one.md) | A restore turned a cancelled search into a clean one | mended |
 | [restore-undoes-a-drain](restore-undoes-a-drain.md) | A restore undid a drain | mended |
@@ -862,6 +872,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-uploads-its-own-results](run-uploads-its-own-results.md) | `run` uploaded its own results | mended |
 | [running-branch-toml-deletes-it](running-branch-toml-deletes-it.md) | Running a `branch.toml` deleted it, and the failure's recording | mended |
 | [running-program-on-a-shared-volume-can-be-overwritten](running-program-on-a-shared-volume-can-be-overwritten.md) | A running program on a shared volume could be overwritten | mended |
+| [running-service-loses-its-name-for-good](running-service-loses-its-name-for-good.md) | A running service lost its name for good | mended |
 | [running-up-that-started-anew-refuses-restored-tokens](running-up-that-started-anew-refuses-restored-tokens.md) | A running `up` that had started anew refused restored tokens | mended |
 | [s3-500-for-one-object-stops-the-farm](s3-500-for-one-object-stops-the-farm.md) | One object for which S3 always answered 500 looked like an outage | mended |
 | [same-compose-run-is-refused-after-the-upgrade](same-compose-run-is-refused-after-the-upgrade.md) | The same `run` of a Compose file was refused after the upgrade | mended |
@@ -896,6 +907,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-crash-gives-no-notice](second-crash-gives-no-notice.md) | A second `crash` did nothing, and did not say so | mended |
 | [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | mended |
 | [second-restore-reuses-the-gap-and-drops-a-batch](second-restore-reuses-the-gap-and-drops-a-batch.md) | A second restore of one backup reused the first one's numbers | mended |
+| [second-start-has-an-old-peak-and-other-ids](second-start-has-an-old-peak-and-other-ids.md) | A service's second start has an old peak, and other ids after a hook | open |
 | [second-try-at-an-upgrade-stops-the-farm](second-try-at-an-upgrade-stops-the-farm.md) | The runbook's way to undo an upgrade stopped the next one | mended |
 | [second-upgrade-drops-verdicts-of-a-running-batch](second-upgrade-drops-verdicts-of-a-running-batch.md) | A second upgrade dropped the verdicts of a running batch | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
@@ -905,6 +917,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [semaphore-among-other-waits-runs-side-by-side](semaphore-among-other-waits-runs-side-by-side.md) | Short jobs under a semaphore ran side by side if their threads also waited for something else | mended |
 | [semaphore-waiter-misses-its-wake-up](semaphore-waiter-misses-its-wake-up.md) | System V semaphores' waiters missed their wake-up | mended |
 | [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | mended |
+| [server-never-hears-that-its-forward-client-has-gone](server-never-hears-that-its-forward-client-has-gone.md) | A server never heard that its `forward` client had gone | mended |
 | [server-that-exits-at-once-passes](server-that-exits-at-once-passes.md) | A Compose run passed whose servers had exited at once | mended |
 | [server-that-its-health-check-ends-passes-as-a-job](server-that-its-health-check-ends-passes-as-a-job.md) | A server that its health check had ended passed as a job | mended |
 | [service-cannot-signal-its-init](service-cannot-signal-its-init.md) | `kill -CHLD 1` gave `EPERM` in a service | mended |
@@ -1076,6 +1089,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [trunk-memory-0-is-refused](trunk-memory-0-is-refused.md) | `--trunk-memory 0` was refused | mended |
 | [trunk-of-a-shorter-limit-hides-a-crash-loop](trunk-of-a-shorter-limit-hides-a-crash-loop.md) | A trunk from a shorter `limit` hid a crash loop | mended |
 | [trunk-that-fills-the-only-disk-stops-the-farm](trunk-that-fills-the-only-disk-stops-the-farm.md) | A trunk that filled the only disk stopped the farm | mended |
+| [truthy-condition-in-a-forked-worker-ends-the-run](truthy-condition-in-a-forked-worker-ends-the-run.md) | A truthy condition in a forked worker ended the run | mended |
 | [two-commands-mix-one-folder-of-results](two-commands-mix-one-folder-of-results.md) | Two commands mixed one folder of results | mended |
 | [undone-burst-leaves-a-deeper-stack](undone-burst-leaves-a-deeper-stack.md) | A burst that a replay undid left the stack deeper | mended |
 | [undone-restore-drops-newer-tokens](undone-restore-drops-newer-tokens.md) | Undoing a restore dropped the newer tokens | mended |
@@ -1133,6 +1147,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wait-for-log-runs-on-after-a-pause](wait-for-log-runs-on-after-a-pause.md) | `wait_for_log` ran on after another thread's `pause()` | mended |
 | [wait-for-log-takes-an-old-half-line-at-a-later-kill](wait-for-log-takes-an-old-half-line-at-a-later-kill.md) | `wait_for_log` took an old half line at a later kill | mended |
 | [wait-for-log-takes-an-old-line-of-a-saved-cluster](wait-for-log-takes-an-old-line-of-a-saved-cluster.md) | `wait_for_log` took an old line of a saved cluster | mended |
+| [wait-hangs-when-the-only-host-loses-power](wait-hangs-when-the-only-host-loses-power.md) | `wait` hung when the only host lost power | mended |
 | [waiting-batch-gives-no-reason](waiting-batch-gives-no-reason.md) | A batch that waited gave no reason | mended |
 | [waiting-resume-undoes-a-later-resume](waiting-resume-undoes-a-later-resume.md) | A waiting `resume` undid a later `resume` | mended |
 | [waiting-unix-writer-gets-sigpipe](waiting-unix-writer-gets-sigpipe.md) | A writer that waited on a Unix stream got SIGPIPE | mended |
@@ -1141,6 +1156,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [what-fits-no-disk-takes-minutes-to-fail](what-fits-no-disk-takes-minutes-to-fail.md) | An upload or output that fits no disk took four minutes to fail | mended |
 | [whole-false-assertion-is-held-past-the-verdict](whole-false-assertion-is-held-past-the-verdict.md) | A whole false assertion was held past the verdict | mended |
 | [whole-fault-line-after-a-failed-probe-is-dropped](whole-fault-line-after-a-failed-probe-is-dropped.md) | A whole fault line was dropped after a failed probe | mended |
+| [whole-fault-line-is-dropped-after-a-servers-crash](whole-fault-line-is-dropped-after-a-servers-crash.md) | A whole fault line was dropped after a server's crash | mended |
 | [why-blames-a-harmless-partition](why-blames-a-harmless-partition.md) | `why` blamed a harmless partition | mended |
 | [why-counts-an-unchecked-fork-as-a-pass](why-counts-an-unchecked-fork-as-a-pass.md) | `why` counted a fork whose checks were not made as one that did not fail | mended |
 | [why-examines-the-muted-test-and-not-the-finding](why-examines-the-muted-test-and-not-the-finding.md) | `why` examined a muted test, and not the finding | mended |
@@ -1149,10 +1165,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |
 | [wipe-of-a-service-that-shares-its-log-is-owed](wipe-of-a-service-that-shares-its-log-is-owed.md) | A `wipe` of a service that shares only its log was owed | mended |
 | [wipe-that-spares-a-shared-volume-passes](wipe-that-spares-a-shared-volume-passes.md) | A `wipe` that spared a shared volume passed | mended |
+| [wipe-that-spares-a-tested-folder-passes](wipe-that-spares-a-tested-folder-passes.md) | A `wipe` passed that spared a folder which its service tests for | mended |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |
 | [work-between-spins-is-left-off-the-clock](work-between-spins-is-left-off-the-clock.md) | Work between two spins was left off the clock | mended |
 | [work-on-an-idle-cpu-makes-a-nice-timer-late](work-on-an-idle-cpu-makes-a-nice-timer-late.md) | Work on an idle CPU made a nice thread's timer late | mended |
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | open |
+| [worker-in-the-background-passes-as-a-job](worker-in-the-background-passes-as-a-job.md) | A worker in the background passed as a job | mended |
 | [wrapped-exceptions-are-one-cause](wrapped-exceptions-are-one-cause.md) | Wrapped exceptions were one cause | mended |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
 | [write-back-keeps-stores-past-the-end](write-back-keeps-stores-past-the-end.md) | Stores past a file's end outlasted a write-back | mended |
