@@ -135,18 +135,19 @@ A model that wrote none of these read them, in the same way as the first. It ran
 | c178d138, 45bb196e | In existing tests they change only imports. **Stands.** |
 | 662507d2, 64fbfeb8 | The controllers of three tests get `--new-farm`, a follower among them, and five scripts find the project's Python. **Stands.** |
 
-## From 8801d050 to 89dfae3a
+## From 8801d050 to 60a90408
 
 The reader was a model that wrote none of these, and it worked in the same way as the first. It ran none of the Rust or Python tests.
 It ran the scripts that were deleted or narrowed, as they were at 8801d050, on a release build of 8c1e1681.
 
 | commit | looser | ruling |
 |---|---|---|
-| 89319b6e | the seeds of tests' episodes | Mixed with its hook in the controller, and unlisted. No assertion changes, but the runs of CI now all try one sample. See below. **Stands, looser over many runs.** |
-| 1683b734 | searches whose finding a test looks at | No assertion changes, but they get one seed, free computing and, but for one, one job. So no search by coverage is charged, no test replays what a charged or a parallel search found, and the tutorial is not run as it is written. **Looser.** |
-| 4d338646 | `status-in-a-cut-from-the-only-host-fails-its-clusters.sh` | Mixed. Deleted as mended, and it passes. Its successors are told what a knock found, so a knock that always said `Gone` would bring the bug back unseen. **Looser.** |
-| b20deea8 | `deletion-that-is-held-up-outlasts-a-restore.sh` | Mixed. Deleted as mended, and it passes. Its successor deletes more, three times over, but reads by a backup. No test has a leader serve a twin. **Slightly looser.** |
+| 89319b6e | the seeds of tests' episodes | Mixed with its hook in the controller. No assertion changes, but the runs of CI now all try one sample. See below. **Stands, looser over many runs.** |
+| 1683b734 | searches whose finding a test looks at | No assertion changes, but they get one seed, free computing and, but for one, one job. So no search by coverage was charged, and no test replayed what a charged or a parallel search found. **Made strict again** for those by e4d5f79c. The other searches still try one sample, and the tutorial is not run quite as it is written. **Slightly looser** for these. |
+| 4d338646 | `status-in-a-cut-from-the-only-host-fails-its-clusters.sh` | Mixed. Deleted as mended, and it passes. Its successors are told what a knock found, so a knock that always said `Gone` would bring the bug back unseen. **Made strict again** by 96e4e139, with a real knock. No test has the whole cut. |
+| b20deea8 | `deletion-that-is-held-up-outlasts-a-restore.sh` | Mixed. Deleted as mended, and it passes. Its successor deletes more, three times over, but reads by a backup. **Made strict again** by 96e4e139, in which a leader serves a twin. That commit is mixed: it also has a leader look for twins as it loads. |
 | d12c317c | `the_hosts_page_copies_after_a_fork_are_not_charged` | Unlisted. The bound is the same, and charging every copy would still break it. But its branches now take turns, to avoid pages that a VM has never used. Copies to those are still mostly charged, and no test shows that. **Stands, slightly looser.** |
+| 49028cc1 | `a_line_has_moved_only_if_the_programs_have_changed` | This new test had caught the product in half of its runs: the same text with a new time counts as an edit. That case was taken out. **Made strict again** by 308656b6, as the script of an open bug. |
 | 51bd57c5 | `a_mute_covers_only_the_test_command_that_it_names` | Unlisted. The search that bf73edc1 had just added became a test of `is_muted_by` alone, with four patterns for one. Both are new since 8801d050. **Stands.** |
 
 | commit | the rest |
@@ -163,7 +164,10 @@ It ran the scripts that were deleted or narrowed, as they were at 8801d050, on a
 | 73cff04a | A new test's agent follows a change of protocol, and now checks the request. **Stands.** |
 | b373a915, 6ed5201b, 5acf7388, 9d2a090d, 0312638b, fd5b229a, 7f659ea3 | In existing tests they change only the order of builds, imports, or where code is. The last four are mixed. **Stands.** |
 | 1d680e5b, 81aec945, 470cf561, 0312638b, 1d1de2d3, 0b5c4585 | Mixed. They delete seven scripts of mended bugs. Each passes, and has a test of the same case. That of 81aec945 has no reply of HTTP's, on which nothing depends. **Stands.** |
-| 2e17f663 | Mixed. It deletes a script that 5453f644 had added, and its test has that case and two more. The reader did not run it. **Stands.** |
+| 2e17f663, 0998a8e3 | Mixed. Each deletes a script that was new since 8801d050, and tests its case. The reader did not run those. **Stands.** |
+| ca51216b, a091a4cd | In each, a new test had required a pass that could be false, and now requires `incomplete`. Still exact outcomes. **Stands.** |
+| 9bc19e93 | The script of that second false pass became one of the sound job that its fix costs. a091a4cd tests the old case. **Stands.** |
+| baa27ff7, a45c0b64 | A new check gains a kind of program, and a new script a pair of quotes. **Stands.** |
 | ded8a00f, d92e1279, 0312638b, 9d2a090d | Mixed. Four scripts are narrowed to what is left of their bugs. Each old one passes and has a test, and each new one showed its bug in five runs of five. **Stands.** |
 | f4e76983 | The same for a fifth, whose old case 483cc3d6 tests. The reader's build was older than that fix. **Stands.** |
 
