@@ -146,7 +146,7 @@ It ran the scripts that were deleted or narrowed, as they were at 8801d050, on a
 | 1683b734 | searches whose finding a test looks at | No assertion changes, but they get one seed, free computing and, but for one, one job. So no search by coverage was charged, and no test replayed what a charged or a parallel search found. **Made strict again** for those by e4d5f79c. The other searches still try one sample, and the tutorial is not run quite as it is written. **Slightly looser** for these. |
 | 4d338646 | `status-in-a-cut-from-the-only-host-fails-its-clusters.sh` | Mixed. Deleted as mended, and it passes. Its successors are told what a knock found, so a knock that always said `Gone` would bring the bug back unseen. **Made strict again** by 96e4e139, with a real knock. No test has the whole cut. |
 | b20deea8 | `deletion-that-is-held-up-outlasts-a-restore.sh` | Mixed. Deleted as mended, and it passes. Its successor deletes more, three times over, but reads by a backup. **Made strict again** by 96e4e139, in which a leader serves a twin. That commit is mixed: it also has a leader look for twins as it loads. |
-| d12c317c | `the_hosts_page_copies_after_a_fork_are_not_charged` | Unlisted. The bound is the same, and charging every copy would still break it. But its branches now take turns, to avoid pages that a VM has never used. Copies to those are still mostly charged, and no test shows that. **Stands, slightly looser.** |
+| d12c317c | `the_hosts_page_copies_after_a_fork_are_not_charged` | The bound is the same, and charging every copy would still break it. But its branches now take turns, to avoid pages that a VM has never used. Its author infers that cause. The run that failed was charged 6 to 8 µs a page, and no test shows that. **Stands, slightly looser.** |
 | 49028cc1 | `a_line_has_moved_only_if_the_programs_have_changed` | This new test had caught the product in half of its runs: the same text with a new time counts as an edit. That case was taken out. **Made strict again** by 308656b6, as the script of an open bug. |
 | 51bd57c5 | `a_mute_covers_only_the_test_command_that_it_names` | Unlisted. The search that bf73edc1 had just added became a test of `is_muted_by` alone, with four patterns for one. Both are new since 8801d050. **Stands.** |
 
@@ -157,7 +157,7 @@ It ran the scripts that were deleted or narrowed, as they were at 8801d050, on a
 | 82ed53be, 62d6c7b8 | Exact causes gain words and places. **Stricter.** |
 | e693cbce, df7d49b9 | Exact causes gain the exception that was being handled, which they had required to be left out. That is a change of design. **Stands.** |
 | 5cddae26, f6dcf967, 25d816c1, 6aba14a1, bf73edc1 | Mixed. New tests gain cases, and lose none. **Stricter.** |
-| 279a5384 | Unlisted. Ports are held, or are on an address or in a namespace of the test's own. Same faults and assertions. **Stands.** |
+| 279a5384 | Ports are held, or are on an address or in a namespace of the test's own. Same faults and assertions. **Stands.** |
 | cc424128 | The old test hung if the last spell of a full disk also took the next attempt, which it may. It has the same five spells, and still allows no `cluster-failed` and no `flaky`. **Stands.** |
 | 975647e6 | Its set-up leaned on a bug: the name of a service that had exited. Same assertions. **Stands.** |
 | 6b989a9a | The set-ups of three new tests, with the same assertions. No case now has a job exit before its pipeline is built, or a shutdown of 99 s. By their author, those had never passed. **Stands.** |
