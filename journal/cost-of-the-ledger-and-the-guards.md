@@ -2,7 +2,7 @@
 
 All the fixes from 9b1f49ad (old) to f5a7ae04 (new) were measured together. A guest that starts 2,000 processes takes 37% longer, and Redis Sentinel's episode is probably slower.
 The noise was too large to show a change in the kubeadm suite or etcd. Every verdict was right.
-[A later measurement](#again-at-cf8b7f0e), of cf8b7f0e, found a suite of three files 19% slower.
+[A later measurement](#again-at-cf8b7f0e), of cf8b7f0e, found a suite of three files 19% slower. [The latest](#again-at-60a90408), of 60a90408, found it 14% slower, and the 2,000 processes 27%.
 
 ## Method
 
@@ -61,3 +61,19 @@ Two examples were added, and the loop with `seq 0`. All 18 verdicts of the suite
 
 The new commit used 41% less of the VM's CPU time in a turn: 370 s (362–379) against 630 s (582–798). It kept the suite's cores 12–13% busy, and never over 15% in a sample, which is one core for each file. The old one kept them 28–47% busy.
 That fits c1f87cd0, since which a cluster whose computing is charged keeps to one core. That change was not timed alone here, nor was a suite that fills the cores run at cf8b7f0e.
+
+## Again at 60a90408
+
+9b1f49ad (old) and 60a90408 (new) took three turns each, as in the last section. All 18 verdicts of the suites were right, with no lost attempt, and all 156 small episodes passed. No run waited over 0.4 s for the host's CPUs.
+
+| real seconds: median (range) | runs of each | old | new | reading |
+|---|---|---|---|---|
+| suite of 3 files | 3 | 83.6 (80.5–85.8) | 95.0 (93.5–100.6) | 14% slower, and 25% in the worst pair. Every new run is slower than every old one |
+| etcd | 9 | 13.60 (11.97–15.68) | 12.93 (11.45–13.40) | Within the noise |
+| `examples/etcd/etcd.toml` | 9 | 14.71 (12.14–15.93) | 13.81 (13.22–15.63) | Within the noise |
+| Sentinel | 15 | 2.03 (1.84–3.18) | 2.15 (2.01–2.42) | 6% slower, within the noise |
+| `examples/sentinel/sentinel.toml` | 15 | 3.36 (2.90–4.44) | 3.54 (3.41–4.28) | 6% slower, within the noise |
+| 2,000 processes | 15 | 1.65 (1.48–1.99) | 2.10 (2.01–2.19) | 27% slower. Every new run is slower than every old one |
+| the empty loop | 15 | 0.067 (0.061–0.086) | 0.087 (0.065–0.095) | 20 ms slower. The median is worse in each pair, but the ranges overlap |
+
+A turn took 354 s (347–376) of the VM's CPU time with the new commit, against 955 s (610–1,010). The empty loop's 20 ms were not traced, and no suite that fills the cores was run.
