@@ -329,3 +329,15 @@ with open('/run/lockstep/fault', 'w') as file: print('clock = {member = "m", ahe
     scratch.run(&format!("guest_faults = true\n{}", verdict_member("m", &["python3", "-c", driver])), &[]).ok();
     assert_eq!(listed(&scratch, "faults", "action").len(), 1);
 }
+
+#[test]
+fn a_member_that_is_frozen_in_its_skew_has_not_started_until_it_is_let_go() {
+    // The third member's skew is at least 2 µs.
+    let members = verdict_member("v", &["sleep", "9"]) + &member("t", &["true"]) + &member("s", &["sleep", "99"]);
+    for (then, code) in [("", 1), ("{at = '1s', thaw = 's'}", 0), ("{at = '1s', restart = 's'}", 0)] {
+        let scratch = Scratch::new();
+        let episode = format!("computing = 'free'\nfault = [{{at = '1us', freeze = 's'}}, {then}]\n{members}");
+        scratch.run(&episode, &[]).exits(code);
+        assert_eq!(scratch.report("episode")["reason"].to_string().contains("before s had started"), code == 1);
+    }
+}

@@ -146,6 +146,8 @@ pub enum Doubt {
     Exit(u8),
     /// The member's command exited with 0 after a fault's signal had asked for that.
     Success,
+    /// A freeze holds the member's command in its skew, and it has never run.
+    Unbegun,
 }
 
 /// What the names of test commands begin with.

@@ -24,6 +24,12 @@ static IS_IN_DOUBT: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// The command's thread, until its skew has passed.
 static STARTING: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 
+/// A skew has passed since the member was first switched on.
+static HAS_BEGUN: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+/// The agent has been told of a freeze in the first skew.
+static IS_HELD_IN_SKEW: Global<Cell<bool>> = Global::new(Cell::new(false));
+
 /// The task that runs its hooks and health checks.
 static ATTENDANT: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 
@@ -127,6 +133,15 @@ fn wait_out_skew() {
     sched::pay_charge(&task);
     STARTING.take();
     task.forget_cpu_time();
+    HAS_BEGUN.set(true);
+    note_freeze(false);
+}
+
+pub(super) fn note_freeze(is_frozen: bool) {
+    let holds = is_frozen && !HAS_BEGUN.get() && STARTING.borrow().is_some();
+    if IS_HELD_IN_SKEW.replace(holds) != holds {
+        service::tell(News::Doubt(Doubt::Unbegun, holds));
+    }
 }
 
 /// Lets a command that has yet to start go now.

@@ -205,6 +205,7 @@ fn obey(message: ToGuest) {
             if !is_frozen {
                 super::delays::end(Delay::Thaw);
             }
+            command::note_freeze(is_frozen);
             crate::time::note_freeze();
             durability::set_frozen(is_frozen);
             crate::vfs::shared::settle_all();

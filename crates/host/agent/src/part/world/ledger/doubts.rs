@@ -1,6 +1,6 @@
 //! What members' kernels have seen and cannot judge.
 
-use super::{World, debt};
+use super::{World, cause_of, debt};
 use lockstep_device::{NEVER, service::Doubt};
 use lockstep_record::{Cause, pending::Claim};
 
@@ -10,7 +10,9 @@ impl World {
         let is_harmless = matches!(doubt, Doubt::Exit(code) if spec.may_crash || self.will_restart(member, code.into()))
             && !spec.verdict
             && !self.has_tests_in(member);
-        if is_harmless || doubt == Doubt::Success && !spec.verdict || self.waiver_of_format().is_some() {
+        let is_moot =
+            doubt == Doubt::Success && !spec.verdict || doubt == Doubt::Unbegun && (spec.verdict || self.plan.steered);
+        if is_harmless || is_moot || self.waiver_of_format().is_some() {
             return;
         }
         let [since_ns, until_ns] = self.ledger.doubts.entry((member, doubt)).or_insert([at_ns; 2]);
@@ -33,13 +35,17 @@ impl World {
                     "{name} exited with 0 after a fault's signal had told it to end, so its test may not have finished: \
                     signal a process of another name, or use USR1 to tell it to finish"
                 ),
+                Doubt::Unbegun => {
+                    format!("the verdict came before {name} had started, since a freeze held it: thaw it sooner")
+                }
                 Doubt::Exit(code) => format!(
                     "a command of {name} went on after a fault's signal, and later exited with {code}, which may be a failure \
                     of its own: if the signal is to end it, use TERM, or give the member `may_crash = true`"
                 ),
             };
             let last_ns = if until_ns == NEVER { u64::MAX } else { until_ns.checked_sub(1)? };
-            Some(Claim { done_ns: [since_ns, last_ns], ..debt(Cause::Unchecked, why) })
+            let is_by_draw = doubt == Doubt::Unbegun && self.life(member).has_met_draw();
+            Some(Claim { done_ns: [since_ns, last_ns], ..debt(cause_of(is_by_draw, Cause::Unchecked), why) })
         })
     }
 
