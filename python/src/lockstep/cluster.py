@@ -211,7 +211,7 @@ class Cluster:
         """Runs to the episode's verdict."""
         # One that runs only for a command, or up to some time, is about to pause.
         status = self._status_within_reach()
-        if status and status.batch is None and status.state in ("running", "paused"):
+        if status is None or (status.batch is None and status.state in ("running", "paused")):
             self._or_verdict("resume", {"until_ns": None})
         while True:
             try:
