@@ -1,6 +1,6 @@
 #!/bin/bash
-# Known issue: If one service mounts a folder and another mounts a folder in it, a power loss takes no unflushed write anywhere in the outer one, and the run is `incomplete`.
-# CONTROL=1 keeps the other's folder beside it.
+# Known issue: If one service mounts a folder and another mounts any path in it, a power loss takes no unflushed write anywhere in that folder, and the run is `incomplete`.
+# CONTROL=1 keeps the other's file beside the folder.
 # Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 tree=$(realpath "${LOCKSTEP_TREE:-.}")
@@ -18,7 +18,7 @@ box() {
     printf '%s\n' '#!/bin/sh' "echo '{\"antithesis_setup\": {\"status\": \"complete\"}}' >> \$ANTITHESIS_OUTPUT_DIR/sdk.jsonl" > "$1/bin/setup"; chmod +x "$1/bin/setup"
 }
 box images/box
-mkdir -p conf p/conf; from=./p; [ "$CONTROL" = 1 ] && from=.
+mkdir p; touch conf p/conf; from=./p; [ "$CONTROL" = 1 ] && from=.
 cat > c.yaml <<END
 services:
   app: {image: box, volumes: ["./p:/app"], command: sh -c 'echo new > /app/data; setup; sleep 1d'}

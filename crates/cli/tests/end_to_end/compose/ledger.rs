@@ -551,25 +551,6 @@ fn no_callers_command_outlives_a_services_restart() {
 }
 
 #[test]
-fn a_folder_of_which_others_mount_only_files_is_on_its_services_disk() {
-    let script = "cd /app; echo *; cat conf; [ -e kept ] && exec sleep 1d; echo 2 >> conf; sed -i s/1/3/ edited; rm gone; \
-        touch kept; sync; echo new > lost; mv conf moved";
-    let app = service(&format!("{script}; {SETUP}; sleep 1d"), json!({"volumes": ["./p:/app"]}));
-    let mounts = json!({"volumes": ["./p/conf:/conf:ro", "./p/edited:/edited", "./p/gone:/gone"]});
-    let proxy = service("sleep 9; echo 4 >> /gone; cat /conf /edited /gone; sleep 1d", mounts);
-    let scratch = project(json!({"app": app, "proxy": proxy}), &[]);
-    scratch.shell("mkdir p; cd p; echo 1 | tee conf edited gone");
-    for (fault, said) in [
-        ("restart = 'app', lose_unsynced = true", ["conf edited gone 1 conf edited kept 1 2 ", "1 2 1 1 4 "]),
-        ("wipe = 'app', optional = true", ["conf edited gone 1 conf edited gone 1 2 ", "1 2 2 1 1 4 "]),
-    ] {
-        scratch.ends(&format!("duration = '20s'\nfault = [{{at = '1s', {fault}}}]"), "pass", "");
-        assert_eq!(["app", "proxy"].map(|name| scratch.stdout("e", name).replace('\n', " ")), said);
-    }
-    scratch.lockstep(&["replay", "out/e"]).exits(0);
-}
-
-#[test]
 fn a_container_that_starts_again_knows_who_has_stopped_since_its_boot() {
     let look = "sleep 5; for name in a b; do nslookup -type=a $name >&2 && echo $name || :; done; sleep 1d";
     let server = service("sleep 1d", json!({}));

@@ -24,8 +24,6 @@ const KEPT_FILES: [&str; 4] = ["/etc/hostname", "/etc/hosts", "/etc/resolv.conf"
 static STORE: Global<RefCell<Option<Rc<Dentry>>>> = Global::new(RefCell::new(None));
 /// The latest mount for each of the service's, by its place among them.
 static MOUNTED: Global<RefCell<BTreeMap<usize, Weak<Mount>>>> = Global::new(RefCell::new(BTreeMap::new()));
-/// The shared volumes that this member has on its own disk, but for the files that others mount.
-static KEPT_APART: Global<RefCell<Vec<u32>>> = Global::new(RefCell::new(Vec::new()));
 
 /// The folder that the image has at a path, or a numbered copy of it.
 fn of_image(path: &str, copy: Option<u16>) -> Option<Rc<Inode>> {
@@ -113,9 +111,7 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
             put_off.push(format!("{}/", wanted.path));
             continue;
         }
-        let mount = keep_apart(wanted)
-            .and_then(|()| mount(wanted))
-            .map_err(|error| format!("cannot mount {}: {error:?}", wanted.path))?;
+        let mount = mount(wanted).map_err(|error| format!("cannot mount {}: {error:?}", wanted.path))?;
         MOUNTED.borrow_mut().insert(nth, Rc::downgrade(&mount));
     }
     if boot.service.read_only && put_off.is_empty() {
@@ -155,41 +151,18 @@ pub fn show_volumes() {
 pub(super) fn forget() {
     MOUNTED.take();
     STORE.take();
-    KEPT_APART.take();
 }
 
 fn is_own(wanted: &service::Mount) -> bool {
-    wanted.folder.is_some() && wanted.shared.is_none_or(|it| KEPT_APART.borrow().contains(&it.volume))
-}
-
-/// If the others mount only single files of a folder, it stays on this member's disk, and has the shared files under their names.
-/// Such a mount keeps its file whatever becomes of the name, so nothing else need reach them.
-fn keep_apart(wanted: &service::Mount) -> Result<()> {
-    let Some((sharing, folder)) = wanted.shared.zip(wanted.folder.as_ref()) else { return Ok(()) };
-    let stored = |part: &str| find_stored(&format!("{folder}/{part}")).ok();
-    let file =
-        |part: &String| stored(part).filter(|it| it.inode().regular().is_some() && it.inode().attributes().links == 1);
-    if is_own(wanted) || wanted.copies_image || !stored(&wanted.subpath).is_some_and(|it| it.inode().is_directory()) {
-        return Ok(());
-    }
-    let Some(files) = Option::<Vec<_>>::from_iter(wanted.others_parts.iter().map(file)) else { return Ok(()) };
-    let shared =
-        Result::<Vec<_>>::from_iter(wanted.others_parts.iter().map(|part| vfs::shared::lend(sharing.volume, part)))?;
-    for (own, shared) in files.iter().zip(shared) {
-        let (above, name) = own.place().ok_or(Errno::ENOENT)?;
-        above.inode().set_entry(&name, Some(&shared));
-        own.note_removed();
-    }
-    KEPT_APART.borrow_mut().push(sharing.volume);
-    Ok(())
+    wanted.folder.is_some() && wanted.shared.is_none()
 }
 
 fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
     let bits = MS_NOATIME | if wanted.read_only || !machine::is_on() && !is_own(wanted) { MS_RDONLY } else { 0 };
     let mount = match (&wanted.folder, wanted.shared) {
         (None, _) => tmpfs(wanted, bits)?,
-        (_, Some(sharing)) if !is_own(wanted) => Mount::part(vfs::shared::open(sharing.volume, &wanted.subpath)?, bits),
-        (Some(folder), _) => Mount::part(find_stored(&format!("{folder}/{}", wanted.subpath))?, bits),
+        (Some(folder), None) => Mount::part(find_stored(&format!("{folder}/{}", wanted.subpath))?, bits),
+        (_, Some(sharing)) => Mount::part(vfs::shared::open(sharing.volume, &wanted.subpath)?, bits),
     };
     let mode = if mount.root.inode().is_directory() { S_IFDIR | 0o755 } else { S_IFREG | 0o644 };
     let kept = KEPT_FILES.map(|path| Some((path, find_as_kernel(path.as_bytes()).ok()?)));

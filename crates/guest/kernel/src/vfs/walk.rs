@@ -109,7 +109,6 @@ impl Walk {
         if !name.is_empty() {
             self.who.require(folder.inode(), access::EXECUTE)?;
         }
-        super::shared::sync_lent(&folder.dentry, name)?;
         Ok(Last { folder, name: name.into(), slash })
     }
 

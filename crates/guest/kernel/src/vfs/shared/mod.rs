@@ -178,22 +178,6 @@ pub fn open(number: u32, subpath: &str) -> Result<Rc<Dentry>> {
     })
 }
 
-/// Some folder of the disk may have a file of a shared volume.
-static HAS_LENT: Global<Cell<bool>> = Global::new(Cell::new(false));
-
-/// Gives a file that is to have a name on the member's own disk.
-pub fn lend(number: u32, path: &str) -> Result<Rc<Inode>> {
-    HAS_LENT.set(true);
-    Ok(open(number, path)?.inode().clone())
-}
-
-/// Comes before a name is changed, which changes such a file too.
-#[inline]
-pub(super) fn sync_lent(folder: &Rc<Dentry>, name: &[u8]) -> Result<()> {
-    let may_be_lent = HAS_LENT.get() && folder.inode().volume.is_disk() && !matches!(name, b"" | b"." | b"..");
-    may_be_lent.then(|| folder.child(name).ok()?).flatten().map_or(Ok(()), |entry| sync(entry.inode()))
-}
-
 /// Whether a part is there, with no link on the way to it.
 pub fn has_plain_part(number: u32, subpath: &str) -> Result<bool> {
     let replica = Replica::numbered(number);
