@@ -126,8 +126,6 @@ impl<'a> Hosts<'a> {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
                         link.send(ToAgent::Abort(id));
                     }
-                    // Its parts may have changed places.
-                    self.leader.look_for(farm, id, &name);
                     self.leader.part_changed(farm, &name, id, state);
                 }
             }
