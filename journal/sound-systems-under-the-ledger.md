@@ -27,3 +27,5 @@ A like stand-in for psycopg lacked `sqlstate` and failed three runs, so the real
 The [one untraced failure of kubeadm](counting-verdicts.md#kubeadm) did not show, which 45 runs cannot rule out.
 
 **What this missed.** In the same hour a tester, also a model, found several sound uses that the later rules refused, such as [linked commands](bugs/sound-templates-are-called-misplaced.md). The examples have none of those shapes.
+
+**Again on 8c1e1681.** Twelve of those examples passed with 20 seeds each, and `eviction` and `failover` with five.

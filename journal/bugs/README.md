@@ -9,6 +9,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [abandoned-order-undoes-a-later-one](abandoned-order-undoes-a-later-one.md) | An order whose caller had gone could undo a later one | mended |
 | [abort-under-a-dead-leader-counts-as-flaky](abort-under-a-dead-leader-counts-as-flaky.md) | An attempt that a dead leader had aborted made its episode flaky | mended |
 | [adjacent-mappings-crash-guest-kernel](adjacent-mappings-crash-guest-kernel.md) | Two adjacent mappings of one file panicked the guest kernel | mended |
+| [advance-and-logs-give-up-in-a-short-cut](advance-and-logs-give-up-in-a-short-cut.md) | `advance()` and `logs` give up in a short cut | open |
 | [advance-beside-a-new-block-passes-its-time](advance-beside-a-new-block-passes-its-time.md) | Python's `advance_to` gave a later time if another thread began a block | mended |
 | [advance-in-a-forward-block-hangs-beside-new-connections](advance-in-a-forward-block-hangs-beside-new-connections.md) | `advance` in a `forward` block hung if a client connected as it ended | mended |
 | [agent-beside-controller-advertises-loopback](agent-beside-controller-advertises-loopback.md) | An agent on the controller's machine gave its peers a loopback address | mended |
@@ -90,6 +91,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes | mended |
 | [changes-of-leader-use-up-an-episodes-attempts](changes-of-leader-use-up-an-episodes-attempts.md) | Changes of leader used up an episode's attempts | mended |
 | [cheap-trunk-restores-slower-than-it-boots](cheap-trunk-restores-slower-than-it-boots.md) | A cheap trunk is restored more slowly than it boots | mended |
+| [check-after-a-killed-writer-in-a-pipeline-is-incomplete](check-after-a-killed-writer-in-a-pipeline-is-incomplete.md) | A check after a killed writer in a pipeline is `incomplete` | open |
 | [check-blames-the-service-for-a-name-that-is-not-utf-8](check-blames-the-service-for-a-name-that-is-not-utf-8.md) | `check --json` blamed the service for a name that is not UTF-8 | mended |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [checker-orders-overlapping-calls](checker-orders-overlapping-calls.md) | The record's checker ordered overlapping calls by their start | mended |
@@ -202,6 +204,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
 | [drawn-undoing-ends-a-guests-stop](drawn-undoing-ends-a-guests-stop.md) | The undoing of a drawn stop ended a guest's own | mended |
 | [driver-that-dies-of-a-term-before-tee-passes](driver-that-dies-of-a-term-before-tee-passes.md) | A driver that died of a fault's `TERM` before `\| tee` passed | mended |
+| [driver-that-dies-of-a-term-under-wait-passes](driver-that-dies-of-a-term-under-wait-passes.md) | Drivers that a `TERM` kills under `wait` pass | open |
 | [driver-that-exits-0-for-a-faults-term-passes](driver-that-exits-0-for-a-faults-term-passes.md) | A driver that exited with 0 for a fault's `TERM` passed | mended |
 | [drivers-exec-cuts-output-and-exits-with-0](drivers-exec-cuts-output-and-exits-with-0.md) | A driver's `exec` cut its output and exited with 0 | mended |
 | [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
@@ -295,6 +298,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
+| [file-mounted-twice-splits-in-two](file-mounted-twice-splits-in-two.md) | A file that was mounted twice split in two | mended |
+| [file-that-a-dependency-replaces-is-mounted-old](file-that-a-dependency-replaces-is-mounted-old.md) | A file that a dependency replaces is mounted as it was | open |
 | [file-that-began-in-files-never-meets-a-read-fault](file-that-began-in-files-never-meets-a-read-fault.md) | A file that began in `files` or an image never met a fault of reads | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
 | [files-restart-is-taken-for-anothers-undoing](files-restart-is-taken-for-anothers-undoing.md) | A file's `restart` was dropped as the undoing of another's fault | mended |
@@ -464,6 +469,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-cancel-makes-an-untested-sweep-pass](late-cancel-makes-an-untested-sweep-pass.md) | A late `cancel` made a pass of a sweep whose faults never acted | mended |
 | [late-ending-brings-a-cluster-back](late-ending-brings-a-cluster-back.md) | An ending that the object store took in late brought a deleted cluster back | mended |
 | [late-hold-undoes-a-pause](late-hold-undoes-a-pause.md) | A hold with `run` that came late ran a cluster that had been paused since | mended |
+| [late-kill-for-memory-takes-a-second-process](late-kill-for-memory-takes-a-second-process.md) | A late kill for memory takes a second process | open |
 | [late-log-after-pre-upgrade-backup-drops-a-batch](late-log-after-pre-upgrade-backup-drops-a-batch.md) | A late log replaced what a backup from before the upgrade had accepted | mended |
 | [late-mount-at-upgrade-strands-an-accepted-batch](late-mount-at-upgrade-strands-an-accepted-batch.md) | A late mount at the first start after an upgrade hid an accepted batch | mended |
 | [late-mount-goes-unseen-if-a-controller-exports-the-folder](late-mount-goes-unseen-if-a-controller-exports-the-folder.md) | A late mount went unseen if one controller had the objects on its own disk | mended |
@@ -484,10 +490,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [later-episode-is-called-damaged](later-episode-is-called-damaged.md) | A later release's episode was called damaged | mended |
 | [latin-1-junit-file-loses-its-names](latin-1-junit-file-loses-its-names.md) | A JUnit file in ISO-8859-1 lost names with accents | mended |
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
+| [leader-change-kills-a-fork-of-a-moved-cluster](leader-change-kills-a-fork-of-a-moved-cluster.md) | A change of leader killed a fork of a moved cluster | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
 | [leader-whose-own-disk-stalls-keeps-its-agents](leader-whose-own-disk-stalls-keeps-its-agents.md) | A leader whose own disk stalled kept its agents | mended |
 | [lease-stops-in-a-suspend](lease-stops-in-a-suspend.md) | The leader's lease stood still in a suspend | mended |
+| [lent-file-has-two-links-and-another-device](lent-file-has-two-links-and-another-device.md) | A lent file had two links and another device | mended |
 | [lifeline-on-a-follower-outlived-its-token](lifeline-on-a-follower-outlived-its-token.md) | A lifeline on a follower outlived its token | mended |
 | [light-group-is-starved-for-its-past](light-group-is-starved-for-its-past.md) | A control group that only ticked was starved for its past | mended |
 | [light-group-lets-nappers-stall-their-own](light-group-lets-nappers-stall-their-own.md) | A light group let nappers stall the threads of their own group | mended |
@@ -533,12 +541,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
 | [mapping-on-a-shared-volume-cannot-become-writable](mapping-on-a-shared-volume-cannot-become-writable.md) | A mapping on a shared volume could not be made writable | mended |
 | [member-frozen-from-its-start-never-runs-and-passes](member-frozen-from-its-start-never-runs-and-passes.md) | A member that was frozen from its start never ran, and passed | mended |
-| [member-frozen-in-its-skew-never-runs-and-passes](member-frozen-in-its-skew-never-runs-and-passes.md) | A member that is frozen in its skew never runs, and passes | open |
+| [member-frozen-in-its-skew-never-runs-and-passes](member-frozen-in-its-skew-never-runs-and-passes.md) | A member that was frozen in its skew never ran, and passed | mended |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
 | [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
+| [middle-exception-of-a-chain-is-dropped](middle-exception-of-a-chain-is-dropped.md) | The middle exception of a chain is dropped | open |
 | [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | mended |
@@ -647,7 +656,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [post-start-runs-again-at-each-restart](post-start-runs-again-at-each-restart.md) | `post_start` hooks ran again at each restart | mended |
 | [power-loss-after-a-freeze-spares-a-shared-volume-and-passes](power-loss-after-a-freeze-spares-a-shared-volume-and-passes.md) | A power loss after a freeze spared a shared volume, and passed | mended |
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
-| [power-loss-spares-a-partly-shared-folder](power-loss-spares-a-partly-shared-folder.md) | A power loss spared a folder of which another service mounts a part | open |
+| [power-loss-spares-a-partly-shared-folder](power-loss-spares-a-partly-shared-folder.md) | A power loss spares a folder of which another service mounts a part | open |
 | [preemption-exhausts-host-mappings](preemption-exhausts-host-mappings.md) | Preemption used up the host's mappings | mended |
 | [private-copy-is-overwritten-by-write](private-copy-is-overwritten-by-write.md) | A private page that was stored to was overwritten by a later `write` | mended |
 | [private-mapping-differs-after-a-fork](private-mapping-differs-after-a-fork.md) | A private mapping once showed other data after a fork of the cluster | mended |
@@ -715,6 +724,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-verdict-in-a-block-has-no-report](python-verdict-in-a-block-has-no-report.md) | A verdict in a Python block came with no report | mended |
 | [python-wait-gives-up-at-a-second-restart](python-wait-gives-up-at-a-second-restart.md) | Python's `wait` gave up at a second restart | mended |
 | [python-wait-hangs-beside-exec](python-wait-hangs-beside-exec.md) | Python's `wait` hung beside an `exec` | mended |
+| [python-wait-never-resumes-after-a-cut](python-wait-never-resumes-after-a-cut.md) | Python's `wait()` never resumed a cluster after a cut | mended |
 | [python-workers-get-each-others-verdicts](python-workers-get-each-others-verdicts.md) | Forked Python workers got each other's verdicts | mended |
 | [queued-sweep-of-the-last-release-owes-more-after-the-upgrade](queued-sweep-of-the-last-release-owes-more-after-the-upgrade.md) | A sweep that the last release had queued owed more after the upgrade | mended |
 | [race-window-with-no-counted-call-shows-less](race-window-with-no-counted-call-shows-less.md) | In a large program, a race window with no counted call may show less often | mended |
@@ -785,6 +795,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
 | [restart-policy-starts-a-service-during-its-shutdown](restart-policy-starts-a-service-during-its-shutdown.md) | A restart policy started a service during its shutdown | mended |
+| [restarted-service-keeps-a-replaced-file](restarted-service-keeps-a-replaced-file.md) | A restarted service kept a replaced file | mended |
 | [restarted-service-keeps-its-changed-hosts-file](restarted-service-keeps-its-changed-hosts-file.md) | A restarted service kept its changed `/etc/hosts` | mended |
 | [restarted-service-keeps-its-network-stack](restarted-service-keeps-its-network-stack.md) | A restarted service kept its network stack | mended |
 | [restarted-service-never-meets-its-stale-pid-file](restarted-service-never-meets-its-stale-pid-file.md) | A restarted service never met its stale pid file | mended |
@@ -798,6 +809,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-into-a-new-place-brings-a-revoked-token-back](restore-into-a-new-place-brings-a-revoked-token-back.md) | A restore into a new place brought a revoked token back | mended |
 | [restore-is-refused-after-a-start-on-empty-stores](restore-is-refused-after-a-start-on-empty-stores.md) | A restore was refused if a controller had run on the empty stores first | mended |
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
+| [restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass](restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass.md) | A restore keeps the old places of a spread cluster | open |
 | [restore-of-a-copy-from-mid-restore-exits-0-and-is-refused](restore-of-a-copy-from-mid-restore-exits-0-and-is-refused.md) | A restore of a copy from within another exited with 0, and was refused | mended |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
@@ -835,6 +847,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
+| [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` runs a trunk's faults without their branch | open |
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
 | [retry-says-fixed-of-a-raised-time-out](retry-says-fixed-of-a-raised-time-out.md) | `retry` said `fixed` of a raised time-out | mended |
@@ -845,6 +858,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
+| [revocation-in-a-copied-store-revokes-the-real-farms-token](revocation-in-a-copied-store-revokes-the-real-farms-token.md) | A revocation in a copied store revokes the real farm's token | open |
 | [revocation-in-a-trial-revokes-the-real-farms-token](revocation-in-a-trial-revokes-the-real-farms-token.md) | A revocation in a trial revoked the real farm's token | mended |
 | [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | mended |
 | [revoked-token-keeps-its-streams-after-an-outage](revoked-token-keeps-its-streams-after-an-outage.md) | A revoked token kept its streams after an outage of the store | mended |
@@ -1023,6 +1037,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
 | [static-shell-gets-the-sdks-notice](static-shell-gets-the-sdks-notice.md) | A script got the notice about `get_random()` | mended |
+| [status-calls-a-missing-cluster-starting](status-calls-a-missing-cluster-starting.md) | `status` called a missing cluster `starting` | mended |
 | [status-in-a-cut-from-the-only-host-fails-its-clusters](status-in-a-cut-from-the-only-host-fails-its-clusters.md) | A `status` during a cut from the only host fails callers' clusters | mended |
 | [status-omits-ended-clusters-on-store-error](status-omits-ended-clusters-on-store-error.md) | `status` left out ended clusters while the object store failed | mended |
 | [status-or-fault-hangs-as-an-exec-ends](status-or-fault-hangs-as-an-exec-ends.md) | A status or a fault hung as a command ended on a spread cluster | mended |
@@ -1164,6 +1179,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wild-stack-index-does-not-crash](wild-stack-index-does-not-crash.md) | A bad index into the stack landed in the guest kernel's heap | mended |
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |
 | [wipe-of-a-service-that-shares-its-log-is-owed](wipe-of-a-service-that-shares-its-log-is-owed.md) | A `wipe` of a service that shares only its log was owed | mended |
+| [wipe-that-spares-a-folder-tested-by-mkdir-passes](wipe-that-spares-a-folder-tested-by-mkdir-passes.md) | A wipe that spares a folder that `mkdir` tests passes | open |
 | [wipe-that-spares-a-shared-volume-passes](wipe-that-spares-a-shared-volume-passes.md) | A `wipe` that spared a shared volume passed | mended |
 | [wipe-that-spares-a-tested-folder-passes](wipe-that-spares-a-tested-folder-passes.md) | A `wipe` passed that spared a folder which its service tests for | mended |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |

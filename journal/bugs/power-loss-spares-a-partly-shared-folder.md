@@ -9,3 +9,5 @@
 **Fix.** None: it is open. [Mappings there were mended](one-mounted-file-makes-a-whole-folder-shared.md), and that entry says why the volume was not split.
 
 **Test.** `reproducers/open/power-loss-spares-a-partly-shared-folder.sh`.
+
+**An attempt, undone.** 483cc3d6 shared only the files that others mount. That [lost writes](file-mounted-twice-splits-in-two.md) and gave [a false pass](restarted-service-keeps-a-replaced-file.md).
