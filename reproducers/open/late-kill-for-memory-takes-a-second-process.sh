@@ -4,8 +4,7 @@
 # CONTROL=1 raises the cap over what the shared memory can reach. Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 work=$(mktemp -d) && cd "$work" || exit 2
 trap 'rm -rf "$work"' EXIT
-guest=$LOCKSTEP_TREE/crates/cli/tests/guest
-cc -O2 -o program -I "$guest" "$guest/programs/holdings.c" -lpthread || exit 2
+cc -O2 -o program "$LOCKSTEP_TREE/crates/cli/tests/programs/holdings.c" -lpthread || exit 2
 cap=64; [ "${CONTROL:-}" = 1 ] && cap=76
 echo "member = [{ name = 'm', verdict = true, memory = '${cap}MiB', command = ['/program', 'victims'], files = { '/program' = 'program' } }]" > e.toml
 "$LOCKSTEP_BIN" run e.toml --repeat 70 --jobs 2 --fresh > log
