@@ -55,3 +55,29 @@ and `benches/farm_load.py` now prints them.
 
 Weighting placement by a host's speed would not help, since one episode on the slowest host is enough. Only leaving such hosts empty
 would, which fills the others and slows those. We did not try that.
+
+## The rules of placement
+
+Agents report each part's share of a core, its processes and its memory, with what the agent itself keeps of its episode, record and recording. A cluster is admitted where there is room for what its kind
+has been measured to use; an episode that the leader has not seen counts as one core and 32 MiB a member. So warped
+clusters get a core each, clusters that mostly sleep in real time share one, and the rest wait in the queue. Time spent
+waiting for a core counts as use, so a slow or crowded machine gets less.
+
+- Episodes are of one kind if their members are the same, apart from those that start at or after `fork_at`. Until one has had a verdict, each gets room to grow:
+  half as much again as the largest so far, and at least the `memory` caps that it sets, of which only an eighth counts past the first GiB. On a machine that has nothing else from the queue, it needs none.
+- A cluster stays on one host unless it sets `spread`, since a spread one shares no boot, takes a core on each host and is often much slower. If it runs out of memory with a host to itself,
+  its kind goes to a larger host, or to as many as its caps need. Members are dealt to hosts in turn, in file order.
+- A host that is too small for a cluster gets it only if no open host is large enough. Among those with room, hosts that could hold its caps come first.
+- A host that refuses an episode, as for lack of its program, gets no more of it, nor of its batch's others that need the same programs. The episode fails as bad input only when every host has refused. It waits for one
+  that is silent or draining, for ten minutes for one that was lost (a new leader begins those again), and for as long as it takes for the first eight that have run it in this batch.
+  A spread episode that finds too few other hosts offers those that refused it other members.
+- A tenth of each machine's memory is never promised, nor an eighth of its process ids. A host with under 32 MiB of free disk, or whose disk takes no writes, gets no work.
+  A trunk there moves once, if another host is open. Otherwise it runs one branch at a time, and is given up if one is lost or the disk is quite full.
+- A host keeps room for one branch beside its trunks. A branch counts as at least as large as its trunk's processes. Together they may have 8,192 processes on a host, and are admitted up to three quarters of that.
+- On a farm of one host, a batch's last episodes start early, up to as many again as it has cores, or half as many before its first verdict. Towards its end, so does one whose trunk came after smaller episodes had taken the cores. The agent pauses those that seem nearest their end, for
+  seconds at a time, so all end together. That shows on no clock, and counts against no `real_limit`.
+- Nothing starts while 2,048 parts are starting or handing in their results, with at most 16 counted for each host, and no start for over 30 s. So an overloaded farm gets slower, and its batches say so.
+- Agents on one machine share its cores and memory. `--cores` sets how many cores may be kept busy.
+- `lockstep start` does not queue. It ignores CPU, and fails at once if no host has the memory. Up to eight hosts may refuse it in turn. Once it runs it has no second attempt, so its caps
+  spread it, unless a batch has shown that its kind fits one host.
+- `lockstep drain HOST`, or SIGTERM to its agent, [moves its clusters](../docs/snapshots.md#moving-clusters-off-a-host) and drops its kept trunks. After `drain` it stays drained however long it is off.

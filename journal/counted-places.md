@@ -102,3 +102,24 @@ Shares of `helm.toml`, from before 64baeb76:
 | `mprotect` | 2.2% | Guards for the names that are left, and patches. |
 | listing pages for memory limits | 1.5% | Skipping runs that cannot have changed took a listing from about 230 µs to 170, or 0.2% of the episode. That was dropped. |
 | timers and their signals | about 1% | One try in a hundred ends at a place. Skipping those that look vain would change which bursts are split. |
+
+## How a replay finds a place
+
+Where that digest would cover several megabytes, the thread first runs on for up to 2 ms, to a place that needs none:
+
+| place | how it is found |
+|---|---|
+| a count of calls | In a program or library with 2 MiB of code, the run patches a few `call` instructions that it has seen on the stack, so that they count. The replay has the same patches, and runs to the same count. A call that comes every 50 ns or oftener loses its patch. |
+| a first store | It is to a page that the thread cannot have written since its last system call or place. The replay protects that page. |
+
+- A loop that reads its own code would see that patch, and miss its place. The replay then undoes the burst, and runs that page from a translated copy.
+  Each way into it from other code costs a trap, so the copy grows to cover up to 16 pages that the loop runs. One that runs more can take thousands of times as long.
+- A burst that writes over 1 GiB runs from such a copy too, about ten times slower. So does one that writes over 32 MiB, where that has cost less than undos.
+- A thread that was stopped after a count of instructions, or in a [spin](../docs/internals/time.md#several-cpus) whose state repeats, needs no place.
+- A replayed loop takes from as long as its run to three times as long, if its rounds are of a cycle or two.
+- A replay that does not come to a place stops there, with exit code 3.
+- Hosts may differ in their vector registers, such as AVX-512. `xgetbv` and `xsave` show those, and glibc and the JVM leave the results in
+  memory. On such a host a replay takes the visit whose registers agree and whose memory differs least. That makes its loops several times
+  slower, and the member has a notice. If two visits are equally near, or the process has over 10,000 mappings or a writable one of over 64 GiB, the replay stops with exit code 3: use a host like the run's.
+- A paused replay has each thread at a recorded place. So in a core file, a loop that nothing else waited for may be ahead of the clock by
+  a second of computing, or by more if it writes tens of megabytes.

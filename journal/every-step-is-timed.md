@@ -58,3 +58,24 @@ estimate hide work, and would make a loop that waits on the clock fifteen times 
   were early. One is about warm caches, and the other needs a burst to be stopped, where this only measures it afterwards.
 - On several hosts a busy member no longer puts its short charges off, so it may need more windows. Two that compute between calls, on two agents of one machine,
   took 1.5 and 1.7 s where they had taken 2.0 and 2.2. Over a real network that was not measured.
+
+## What is charged, and what is left out
+
+A program runs first and pays afterwards. The kernel measures the host's CPU time, its own work for the program included. Hand-offs, faults,
+callers' copies and memory measurements are left out, and so are walks through hundreds of threads, mappings or names that Linux would not make. Where Linux is slower over a call, a typical difference is added: from 90 ns for the simplest
+to 13 µs for removing a file, and at most 450 ns if the call fails.
+
+What is counted and not yet on the clock is the process's *debt*. Once that reaches 50 µs, the running thread is charged it before its next call or
+clock reading takes effect. During a charge the member is busy, its timers, packets and signals are served on time, and its other threads share
+the CPU. A fault can fall inside one, so a crash can come between two writes that are 100 µs apart.
+
+Every call and reading is checked against the host's clock. So work between two readings takes time, whatever came before it.
+In a busy process a check reads the host's counter, once the program's own `rdtsc` instructions are out of its reach. Generated code is *sealed* for that: searched, and write-protected on the host.
+In a process that changes its files' code, or keeps storing to code that it runs, a check is a host call of about 0.3 µs, which is left off the clock, up to three quarters of the time measured. So in a loop that only reads the clock, a reading then takes up to about 100 ns, and four times that in real time.
+
+Idle time pays the smaller debt that is left when a process waits, and so does a sleep. That work is not on the clock, but it counts as CPU time and against
+`cpu.max`, in steps of 0.5 ms. A thread that a timer or a packet wakes is not charged for a sibling whose CPU it takes. After a timer or a signal,
+the first reading leaves out up to 100 µs for waking up. Only time that the CPUs have spare pays for a sleep's remainder or for waking up, and a twentieth of all time
+counts as spare. So an overloaded member falls behind, as on Linux.
+
+While hand-offs between members, or between two processes that answer each other, are quick, up to seven in eight are taken to last as long as the others did.

@@ -74,3 +74,34 @@ Refusing tries by their notices was passed over: `why` has no tries to refuse, a
 Forbidding every gap to shrink was rejected: a fault that only delays the others could then never go. Later faults still follow their lines.
 
 **Cost:** a shrink may keep a fault that the bug does not need, such as a `shutdown` before a needed `restart`.
+
+## Every plan of a retry
+
+Each fault comes as long after a line as it did in the failure, if there was one in the 5 s before it. For that a run is made fault by fault: it runs with the faults so far, finds the next one's line,
+and is replayed up to there. A failure of such a run counts only if it came before that next fault was due, going by its distance from the one before. Members of one table change places if their lines show that they have changed roles. Where faults hit several members of a zone, only whole zones with like members do, or members of one. If the line never comes, an earlier one
+serves, or else the fault keeps its distance from the one before; the output says how many found theirs. Faults and undoings that had one time keep one time. One run has the failure's seed, and the others new ones.
+
+The old programs' rate comes from that aim alone. With each seed the new programs also get these plans, as far as they differ, and fail if any fails:
+
+- the faults at their old times, on their old members;
+- each fault by up to three *landmarks*: earlier lines that are much rarer than all that followed them, such as `snapshot starting` before a few heartbeats;
+- each aim with no change of places.
+
+Then the faults are shifted together to times that are spread evenly from `fork_at` to the run's end, and the later ones are delayed alone. They are lengthened too, together and alone, up to the sweep's `lasting` and with other sizes. Written ones are also run as the file has them. Beside drawn faults, the file's own stay.
+Only the failure in question counts in such a run. It gives `still_fails` if a search could have drawn that plan, or the old programs pass it, and else `no_verdict`.
+A failure in the last quarter is put down to a last check, and without a `fork_at` an earlier one of both programs to a set-up, unless the new ones survive the faults nearer to that end. If a sweep has `faults` or `gap`, the last quarter is tried only as far as it reaches. Times count from each run's own set-up if the file's do.
+
+No aimed fault is undone more than 5 s later than the failure's last, unless the file's sweep reaches further, since a driver may count on quiet then. A line that has moved beyond that gives `no_verdict`.
+A run that fails only in other ways counts as evidence of a fix if it met all its faults, and each of those failures has come in one run with the one in question.
+Any other such run may hide it. So the test is made again with those counted as failures on both sides, and the higher luck is stated. That second figure is taken eight times if the retry has gone on past its least runs.
+
+## The edits of a shrink
+
+A correct program may fail a harsher plan too. So in a shrink, and in the forks of `why`:
+
+| edit | rule |
+|---|---|
+| dropping a fault that ended another, as one `heal` ends two partitions | the other is undone at that time |
+| dropping a `shutdown` or a `TERM` | the kills and restarts that found it stopped go too |
+| shortening a `shutdown` | its `restart` becomes a `reboot`, which waits until the member is off |
+| moving faults | none lasts longer, none come to overlap, and no graceful stop gets less time. They come nearer to the end of another fault only by following their lines |

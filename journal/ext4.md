@@ -70,3 +70,22 @@ CPU time of f38524e over b5cb7ce, in development builds. The host was very loade
 | Sentinel, eight members | 6 | 0.9% |
 | etcd, eight members | 1 | 1.3% |
 | Kubernetes eviction | 2 | 0.9% |
+
+## What the comparison covers
+
+[`benches/power_cuts.py`](../benches/power_cuts.py) compares this with ext4 on Linux 6.1, by killing QEMU. It cuts several patterns of writing at several ages,
+and a test checks that seeds give each of [ext4's outcomes](../crates/cli/tests/disk/ext4-outcomes.txt). It does not check that ext4 gives all of theirs.
+Seeds give rare outcomes more often than a real machine does. QEMU's disk keeps all that it was sent, so torn sectors are not compared.
+
+## Close cases of a power loss
+
+- A flush that the power cuts short promises nothing. `sync_file_range` keeps nothing, and an `O_DIRECT` write is safe after 6 s.
+- As with ext4's `auto_da_alloc`, a file that is renamed over another has its data once the rename is safe. So has a file that was
+  emptied, rewritten and closed, after the next commit. A file that is renamed to a new name has no such help, and nor has one whose blocks `fallocate` made.
+  A commit that follows within 200 µs, such as an `fsync` of the folder, can overtake the data. The file may then be all zeroes, until the commit after that.
+- At most a fifth of the member's `memory` is dirty, or held for a power loss. Past that, the oldest changes are made safe early,
+  and later stores to those pages through a mapping are safe at once, until the file is next flushed or written back.
+  A change to a name is also safe once there are 16,384 newer ones.
+- Times are never lost.
+- An overlay whose last mount goes with its namespace, or with the last file that is open in it, is flushed with no wait.
+- A flush that is in flight at a freeze still holds back warps for its time, and covers its data only once the member thaws.

@@ -33,3 +33,10 @@ Writing it showed one more hole in the design: a restore that was paused after i
 
 A restore reads each object that the store has, where it used to write it. It was not timed. If the log is damaged, a controller that still has it in memory can lead again 12 s after it was stopped,
 and a restore that stalls for that long just before its halted epoch drops what that confirms. A store that ignores `If-None-Match` cannot order restores.
+
+## Step by step
+
+`restore` checks the whole backup, and that a folder has room for it. It then halts the farm with an entry of the log, waits out the leader's lease, copies what the store lacks, and begins a new *epoch*.
+The halt names that epoch's number, so of restores that overlap only one takes effect. One that cannot copy deletes what it has added, and lifts its halt.
+In S3 a deletion may be on its way, so each object gets a twin under `twins-1/` that stands in for it, and a recent deletion adds 30 s. It gives up an entry of the log, and all later ones, once that has given 500 for a minute.
+A node accepts the epoch unless it has seen the farm change after that began.

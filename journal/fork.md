@@ -40,3 +40,13 @@ On the Xeon VM that we traced, the agent's 5 to 6 ms were about 1 ms for the che
 
 The disk is copied, where memory is shared. 1 GB of it takes half a second and 1 GB. Sharing it would need extents that are layered over a frozen
 file, and programs' shared mappings moved between layers at the first write. etcd's and Kubernetes' copies take 6 or 7 MiB in all, so we did not build that.
+
+## Room for copies
+
+Processes' memory is shared until one side writes to it, so a fresh copy takes a few percent of its source's memory. The time goes
+to copying page tables. Files are shared too, whatever they hold: the first change to each 64 KiB
+copies it. **Anonymous shared mappings and the kernel's own memory are copied in full.**
+
+A fork is refused if its copies would not fit in a host's free memory. The estimate is what is copied in full, the agent's own account of the run, an eighth of the
+processes' memory for each copy, and the rest of it once. Copies count for more as they grow. When a host has only enough left for its largest
+copy to rewrite all its memory, beside a reserve of a tenth or 4 GiB, all its running copies but one stand still. That shows on no clock.

@@ -43,3 +43,11 @@ Now the first such host to fail starts nothing for 10 s, and the same two end in
 - An agent that first starts during a shortage takes that room for all there is, [after ten minutes](bugs/agent-that-starts-in-a-shortage-of-disk-gives-up.md). So did [a temporary farm's](bugs/temporary-farm-gives-up-in-a-long-shortage.md) whose shortage lasted over 10 s, and [at first others did](bugs/long-shortage-of-disk-costs-episodes.md). Both need 32 MiB to be left, or the host just waits.
 - A disk that others have slowly filled for good still takes up to 30 attempts.
 - On a farm of many equal hosts, each such episode tries up to 30 of them, though without waiting.
+
+## Reserves of a controller
+
+A reply of over 256 KiB waits in the controller's `TMPDIR`. While that is full or gone, one of up to 256 MiB waits in memory. An ended cluster's logs, and any recording, are unpacked there and fail without it.
+
+When the objects' disk is full, finished clusters wait on their hosts until retention or `cancel --delete` makes room, and their batch says so. Output or an upload that is larger than that disk fails at once.
+Under `lockstep up` the agents share the disk, so the bound is half of it, and a batch's cluster that has waited 5 s runs again. In a folder the log keeps 1 MiB,
+four times the state's size and up to 256 more inodes in reserve for that.

@@ -42,3 +42,16 @@ that gap from 60 ms to as much as 30 s. In six runs, 120 restarts were timed fro
 | no tick. Most were over a second, and so held a relist | 114 | 0 |
 
 Nothing here is particular to a guest: `created` is a state of every container on Linux too. It was not repeated under QEMU.
+
+## Settings of the stock cluster
+
+These settings differ from the defaults:
+
+| program | setting | why |
+|---|---|---|
+| kubelet | `cgroupDriver: cgroupfs` | the members run no systemd, which would have to be process 1, as under `unshare -pfm --mount-proc` |
+| API server | a fixed token for the administrator | one `kubeconfig.yaml` serves for every run |
+| containerd | `disable_apparmor = true` | no AppArmor |
+| etcd, CoreDNS | 3.4.23 and 1.8.4, with probes and a `Corefile` to suit | Debian and conda-forge have no later ones |
+| CNI | `bridge` and `portmap`, with a route to each machine's /24 | the members share a subnet |
+| CNI | a tmpfs at `/var/lib/cni` | as on Linux, a power loss can leave an empty file there, after which containerd cannot stop that pod |

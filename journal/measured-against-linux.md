@@ -1,6 +1,6 @@
 # Guests' TCP and calls, measured against Linux
 
-The manual gives the methods and the limits. These are the runs behind them.
+The manual gives the limits. These are the runs behind them.
 
 ## Transfers
 
@@ -75,3 +75,12 @@ These programs passed on Linux 7.3 and not in a guest, at 4fad41c:
 | `mremap07`, `memfd_create04` | There is no `userfaultfd`, and there are no huge pages. |
 | `prctl10` | `rdtsc` cannot be made to fault. |
 | `times03` | All CPU time counts as user time. |
+
+## The methods for TCP
+
+`benches/transfers.py` times downloads over slow, long and lossy links in a quarter of an hour, between members and on Linux 6.1. That runs under QEMU with netem, on a
+clock that counts instructions. [Most times](measured-against-linux.md#transfers) are within 15% of Linux's. A round trip of 0.5 ms with no bandwidth limit differs most:
+1 MB at 1% of loss is the one case past a factor of two, and there about half of Linux's time is the emulated CPU's work on single segments.
+
+One program times connects, keep-alives, user timeouts, zero windows and lingering closes under faults, both in a cluster and on Linux, where nftables drops the
+packets in a network namespace.

@@ -43,3 +43,11 @@ The tests of `move_hindrances`, `tied_batches` and `setup_twins`, and the new on
 
 - A proxy that fails a download for half an hour [still ends an episode](bugs/proxys-lasting-502-has-no-bound-on-attempts.md). The other choice is a batch that never ends.
 - An agent whose very first start is in a shortage [takes that room for all there is](full-disks.md).
+
+## When a try is given up
+
+| | |
+|---|---|
+| Halfway to the deadline | a move cuts those connections, once its new host is ready. If the only host with room is cut off from the others, it goes there, and waits for the cut to end. In a paused cluster it cuts a `forward` connection as soon as its client has stopped sending for good. |
+| A try is given up | if its drain is undone, if its new host takes no more work, if its snapshot's transfer stalls for 5 s, or if fetching its files takes a third of the time that is left. A host on which a try has failed comes after all others. |
+| A snapshot | leaves 64 MiB of a disk to running clusters, or a quarter if that is less, as `save`, `core` and `cp` do. The old host keeps it in memory if its disk has no room. |

@@ -38,3 +38,11 @@ Those are 20. Five more were not caught by it:
 **What planting taught us.** Two faults passed both models at first, and each was a hole in the scenarios. Keeping a loan after sending matters only
 if the lookahead is longer than the base latency, so the model gained slow links. Lending beside another host's flight needs an event strictly within
 a flight that began in an earlier window, which a base latency of 2 has no room for. It is now 3.
+
+## What the two models cover
+
+The model is in `crates/host/barrier/src/protocol/model`. It drives the very state machine that ships through every order of
+deliveries, steps, windows, rounds, errands, charges, callers and crashes in clusters of two and three hosts, and through random orders in clusters of up to six.
+It also checks that no order gets stuck. Given more lookahead than its links have, it finds a late packet.
+`window_model` in the same crate runs that state machine and the members' own rules together: the post, loans and lanes, for three members on one to
+three hosts. Both use the one rule for whether a gap needs a warp, `reach_without_warp`, and the second checks it both ways.

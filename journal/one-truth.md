@@ -139,3 +139,9 @@ A live farm of 4f9a60a0 was upgraded by hand too. The new controller followed it
 | No try is stored, by etcd's keys | No object of the log has that key. |
 | A later build's mark is refused | `an_object_that_is_changed_cut_renamed_or_too_new_is_refused` |
 | etcd's limits on a commit, its compaction, retentions by etcd, which writes count as work | Nothing: those rules are gone. |
+
+## Timings of the log
+
+About every 10 s a snapshot replaces the entries, and is stored twice.
+A controller that sees no new entry for 4 s takes the next number, so that no earlier leader can, and leads. One that must replace a living leader, and loses that number to it, leaves an object that stops it. The others then hold back for 12 s.
+A request for the log that has no answer within a second is sent again. A leader sends a deletion only within 3.5 s of a listing that showed no rival.

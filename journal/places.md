@@ -97,3 +97,14 @@ A loop whose whole state repeats is stopped at the least of its states, which ev
   with no switch. The instruction does not trap, and neither does `lsl`. Patching one C library's function would mend one case, so both were only documented, until [telltales](telltales.md).
 - **Code that reads itself** sees a replay's patch. A .NET program missed a place in 4 of 54 runs, each at the far `jne` of what looks like a
   dispatch stub, which that runtime reads. With far jumps in generated code the last choice of site, it missed none in 342. That it reads them is inferred, and was not shown.
+
+## How far a preempted thread is ahead
+
+| | it is ahead by up to |
+|---|---|
+| usually | 8 ms, which is two of the host's ticks |
+| once it has computed that long with nothing due | about 0.3 ms |
+| if it has written several megabytes since its last place | 2 ms more |
+| under `throttle` | the same, except that the first 4 ms of a burst count as they are slowed. A throttle that is eased takes effect at once, also on what is owed. |
+
+On several hosts, the charges within a [long burst](../docs/internals/time.md#long-bursts) end at multiples of 2 ms. Busy members then run side by side.

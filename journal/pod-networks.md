@@ -41,3 +41,10 @@ does not hear of a state that came and went within one request.
 
 1,440 random changes gave the same errors and tables as Linux on the first run, and the real `ptp` plugin worked unchanged. `ip link add` did not: it
 first sends an empty request, and takes any error but `ENODEV` to mean that links cannot be made. Tests that build their own messages could not have found that.
+
+## How members learn of an address that moves
+
+A member can add addresses to `eth0`, as a failover script does with `ip address add 10.0.0.100/16 dev eth0`. That tells every other member
+at once, like a gratuitous ARP. One that missed it, because it was off or cut off, asks when it first needs the address, and again when it
+has had no answer and no TCP segment from it for 30 s. It turns to another holder only if the one that it knows leaves the question open for a second. So two
+members can both hold an address, and each side of a partition can go to its own. These messages are IP packets of protocol 253, and meet the same faults as any other.

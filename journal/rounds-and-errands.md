@@ -56,3 +56,18 @@ got stuck until the rule was mended.
 
 Rounds multiply the orders, since an idle host can take its ballots at any time: one scenario went from 311,000 states to 1.5 million. The two largest
 scenarios run without rounds, as clusters of many hosts do, and each has a smaller twin with them.
+
+## The two rules
+
+- **While several are due, all have a copy of the token.** In such a *round* each vote goes to every host, and each host decides the next warp and
+  window from the same votes, logs the warp, and grants itself. So a window costs one message's delay. Once one host is due, or there is a stop, a wish
+  or pacing, all copies name one holder, with no message. A cluster on more than 8 hosts has no rounds, and its windows cost a round trip.
+- **A quiet acknowledgement calls no host.** A vote names the members that await one. For any other, it waits until its host is next called, and
+  the cluster lives through its flight. If that host is due only for a timer that it may cancel, the holder sends it on an *errand*, to take in what has
+  arrived and say when it is due now. That can only be later, so warps go on meanwhile, and the token may leave. The next holder then asks again.
+
+## How records and wishes travel
+
+- **Outside rounds, records travel with grants and with the token,** and the receiver logs them before any guest runs. A host that nothing wakes gets them
+  by errand, within 100 ms of real time.
+- A host that has news from a caller sends every host a *wish*, and whichever has the token answers with a grant.

@@ -66,3 +66,8 @@ alternating runs of a loop of readings in a guest, in a development build under 
 | `clock_gettime` allowed with any clock | 226 to 248 |
 
 The second stayed. The third would let a guest name other processes, through their CPU-time clocks.
+
+## When memory is measured
+
+An exact figure takes time for each page of each process, even if they share it. So the agent adds a page for each fault to the last one, and the whole size of
+each new process. It takes a new figure when that sum passes a limit, or when the member has run twenty times as long as the last one took.

@@ -29,3 +29,13 @@ curve says only that other faults *may* gain more.
 Last words were the last line or a panic's message. ZooKeeper ends every fatal error with `Exiting JVM`, so all were one failure. Now a last line that looks like a farewell
 brings in the exception or error before it. Both lines are kept, since splitting one failure in two costs less than hiding one. A JVM that crashed in a search had `#` as
 its last words, which is why its problematic frame counts as a panic.
+
+## Lost and slow branches
+
+A branch that has begun is run again if its host or the leader is lost, even after `--for`. A new leader goes on from a snapshot that is about a
+second old, and searches the time since then again. A branch whose state cannot be replayed is run from its seed. A boot
+that runs when `--for` is over is waited for until its fork, and if it is cut off, so are its branches.
+
+A branch is cut off after eight times as long as the slowest that got a verdict, or 15 s if that is more, or at the episode's `real_limit`. While the search
+looks, a quarter of its places may hold slow branches for ten times as long, since they may be on their way to a timeout. If those
+do get a verdict, the ones that were cut off are replayed, and go on from there.

@@ -69,3 +69,16 @@ the sweep can reach, and keeps its least gap and its lengths. It does not keep t
 ## Bounds
 
 Over a million simulated branches the stored state was 1.86 MB after 10,000 and 1.98 MB at the end, with about 200 runs kept. The search's own work was 58 µs a branch, in a debug build.
+
+## Which lines, and which jobs
+
+A job picks a sign, favouring those that are rare and little tried. It replays the state up to there, on any host, and forks eight
+branches. Each adds a fault just after that line or a later one, most often on the member that printed it. It favours lines that a short
+silence follows, since they announce a task, and lines at which the state's own faults came. One job in ten
+draws blindly from `fork_at`. Those share a boot among 48 branches. If the state drew numbers, every second job adds no fault, and forks
+just after the sign, or just before the draw that led to its edge.
+
+A replay seldom starts from the boot. Each agent [keeps trunks](../docs/fork.md#kept-trunks) along the recordings that it has followed, just before their first fork and
+where jobs left them, and starts from the latest that has the job's past. The tries of a shrink and the runs of a retry do the same.
+
+One kind of sign is an edge of an instrumented program, first hit or hit more often than ever, up to 128 times. Of a run's new ones, 12 of each stand for the rest.

@@ -43,3 +43,8 @@ Twenty boots would have done for the second batch. Its first faults come within 
 
 The suite gains little, since each of its drivers differs from its start. Its eight shared boots become four. [By a model](longest-first.md) that is worth 5% for 48 files on 8 cores, and nothing on 32, where cores are idle then anyway.
 On a farm with idle hosts each still boots its own, as it did before.
+
+## Which boots start first
+
+A batch starts first the [boots](../docs/fork.md#shared-boots) that others wait for, then the episodes that share nothing, and among equals those with the most `cpus`. If a boot ends before the others leave it, each of them boots by itself.
+Sharing costs two forks for each episode. After 100 trunks in quick succession, a host shares only boots that take longer than their forks.

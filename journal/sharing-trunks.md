@@ -59,3 +59,10 @@ own failure. It is now the farm's.
 **A search stored every run and then deleted most.** Each cost the leader 8 ms and 136 KB of writes in a debug build. Now a run in which
 nothing failed keeps its output on its host until the search has heard of it and wants it: 2.4 ms and 17 KB. Failures are still stored
 first, since a finding must never point to results that were lost on the way.
+
+## Hosts that cannot follow
+
+| what happens | what the farm does |
+|---|---|
+| A host cannot follow the recording, as with another CPU or other programs. | It gets none of that trunk's branches. After three such hosts no more are tried. |
+| A host fills its disk, or fails at its own work, as it follows. | It gets no more of that recording. If no other host has the trunk, that counts as a lost attempt instead. |

@@ -126,3 +126,15 @@ With free computing and `cpus = 3`, the peer etcd and Sentinel episodes each gav
 One example had a race of its own. The driver of `control-planes.toml` called a Service 0.1 s after `helm install --wait`, which does not wait for kube-proxy. It failed in 7 of 8 runs on one
 machine and in none of 8 on another, and now waits 5 s. In `charges.c`, each reading after a timer had to be within 125 µs, which a charged wake-up on a busy host can miss. Now one reading in a run
 may be up to 4 ms late, as on Linux, and none may be early.
+
+## Who runs next
+
+None of these depends on placement. At one instant, faults come first, then packets, and then timers. A thread that a timer or a packet wakes
+has a CPU within 50 µs, unless it or its control group is ahead of a rival by over 6 ms of the heavier one's CPU time. For a group, that is 6 ms for each CPU that it can use at once.
+Where there are control groups, one that has waited over 1 ms behind other woken threads is judged again.
+
+Otherwise, in each control group, the thread or child group that has had least for its weight goes next. Each step of niceness is worth a factor of 1.25, and niceness 0 weighs as much
+as a `cpu.weight` of 100. A group whose runnable threads have different affinities divides its weight among those by the weights inside it, as Linux does among CPUs.
+A new thread or process starts with what its maker has had. Once the member is idle, nobody is owed anything.
+
+An event wakes one of the threads that wait in `accept`, for a datagram or on a pipe: the oldest. In `epoll_wait` it is the newest. Each wakes the next as it leaves. A close, a shutdown or an error wakes all.

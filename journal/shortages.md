@@ -38,3 +38,22 @@ for the source. The socket filled, and the last report was the one dropped. It n
 A stopped process still accepts connections, so a caller waited out its 20 s. A shorter timeout would not help a request that must not happen twice. Callers now
 ask every controller first, and watch the one that has their request. The first version took whichever answered first. Its test then showed an agent linked through
 the stalled follower, and `start` failing with "out of reach". Callers and agents now prefer the leader itself.
+
+## Whose attempt a shortage costs
+
+Clusters grow after they are admitted, so one may fail because its host ran out of disk, memory, processes or descriptors. The host then starts
+nothing for a second, and goes on with half as many clusters. It gains one with each verdict, and every 10 s. The attempt counts against the episode
+only if it was alone on a host that had disk and process ids left, and for memory, alone on its machine. Otherwise it counts as if its host was lost. So does a shortage of memory
+while other programs hold over half of it, or callers' clusters over a fifth, and that episode or branch then waits until a host has more free.
+It is tried again regardless after 5 s for each attempt that it has lost. Those attempts count only if its caps are more than its hosts' whole memory, and it then ends in about 40 minutes.
+
+A full disk is the episode's own doing if it ran alone and had nine tenths of the most room that its agent has seen there. In a lasting agent's first ten minutes it must also have had three quarters of the disk.
+
+An agent does not wait for memory to run out. With under a twentieth of it free, or 2 GiB if that is less, it drops its idle kept trunks, and then ends its batches'
+clusters one by one, the youngest first. The last that runs may take half of what is left. Clusters that callers started or forked are never ended so.
+
+## Waits between attempts
+
+After a loss that is the farm's doing, the batch waits a tenth of a second, and twice as long after each further one, up to 10 s, until it has a verdict.
+After 10 lost attempts, or 2 of the first kind, an episode waits for room on hosts where it has not failed, if the farm has enough of them.
+After a cut link or a failed download, its hosts are drawn by lot from those with room.

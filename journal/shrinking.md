@@ -33,3 +33,12 @@ takes no line, since what a hung member printed last varies from run to run.
 A test's failure now and then shrank to three kills where two will do. The first kill only moved the member's rhythm. Without it the others followed their cue, but to the member's twin,
 whose boot skew had put the same line a few milliseconds nearer. Then the twin failed, which is not the same failure, and the try was thrown away. A fault now changes members only for a
 line that is 2 s nearer. The case that had stuck at three shrinks to two.
+
+## The steps of a shrink
+
+A shrink replays the failed run, and then drops faults, each with its undoing, until no single one can go. Then it shortens each that is left, to within an
+eighth or to 1 ms. Each try keeps the seed and follows the recording up to its first edit. Computing is measured afresh from there, so a drop gets
+three tries. If a drop moves the line that came just before a later fault, that fault is tried again at the line's new time, and on
+whichever member of the table printed it. A try counts only if the same member fails the same way, and if it replays where the run so far did. Faults that a guest asks for are not the episode's, and stay.
+No fault moves before `fork_at`, and in a search none moves out of the sweep's time or `members`. A try that fails in a new way is a finding of
+the search, if it has room for one and the try has all the file's own faults. Otherwise it is only counted.

@@ -115,3 +115,19 @@ In the second row 6 of 24 clusters were over 1 ms before, and 3 after, one of th
 
 **Cost.** A quarter as many busy clusters at spread 4 run at once. The first row's batches took 1.0 to 1.2 times as long with nothing stolen, and the second's 2.1 times. Four short profiles took 26 and 28 s, against 13 and 10.
 Sixty hosts of five cores now hold 75 such clusters, and still all 300 that are paced or unspread. Neither that farm nor the crowd of 300 was run again. A crowd of 14 read 9.4 and 3.7 ms, against 14.7 and 6.8, with 7 to 21% stolen.
+
+## What a spread part does for its core
+
+A part whose peers have lately answered within 500 µs waits for them awake, as long as nothing else wants its core.
+
+Its thread shares its core as follows.
+
+Linux shares a core out in slices that end at its ticks, up to 4 ms apart, so any hand-off could wait that long for another cluster's guest.
+Four things keep that out of a spread cluster's pauses:
+
+- **Each part is admitted with as much of a core as its whole cluster uses.** So a batch's busy cluster on four hosts takes four cores. One from `start` may never end, and counts only for what it uses.
+- **Once it has waited for a peer, the part's thread takes its core whenever it is woken.** It runs as `SCHED_FIFO` 1 if the agent is root or has an `RLIMIT_RTPRIO`
+  of 1, as the systemd unit does. Without that it often loses, and a host with more busy parts than cores has pauses of 2 to 4 ms at p99.
+  It gives the right up at a stop, a fork and the end, while it waits awake, and after 100 to 200 ms with no such wait. Guests never have it.
+- **Members that have booted ask for the shortest slice,** which puts them first in the queue from Linux 6.12 on.
+- **The thread wakes every 150 µs until the member that ends a pause has started,** which has Linux choose again.

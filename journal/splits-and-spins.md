@@ -119,3 +119,48 @@ again held to 125 µs every time: the latest of 240 was 33 µs. Of 720 readings 
 **A comparison of jobs at different moments can fail with no fault of ours.** One that wants two jobs on two CPUs within 1.5 times one job, and four beyond that, had failed once under load. On one otherwise idle core of plain Linux,
 the same job took from 0.15 to 0.27 s of CPU time, in stretches. With shorter jobs, 2 or 3 of 60 runs here broke those bounds, in either direction. A small change to the script also made CPython itself five times slower from its
 sixth call on, on Linux as here. Which of these the one failure met is not known.
+
+## Kinds of split
+
+A *burst* is a program's own code between two calls or clock readings. Most short ones run whole. But some are *split*, so that races with no call in
+their window happen, also between processes that share memory. A split stops a thread at about the time that another is due, and lets the other run.
+With several CPUs it may instead come within the burst's first 32 instructions. In a process that has written over 16 MB lately, it may move by up to 0.1 ms to
+[a counted call](../docs/internals/replay.md#places), unless such moves often leave the code that they began in.
+
+A split costs real time, so each boot and each branch draws the share of its CPU time that goes on them: from 0.5 to 4.5% with several CPUs, and from
+0.1 to 1.3% with one. **Such races are therefore rarer than on Linux.** One that it has a hundred times in a run comes a few times at best.
+
+A brief program earns almost no share. So with several CPUs, each boot and each branch also draws a *credit* of 8 to 48 ms of real time. That is spent on splits in a burst's
+first microseconds, when another thread is due within 50 µs. A race in a program that mostly sleeps then shows under some seeds: from 6 to 75 in a hundred in those we tried.
+
+Other threads mostly find a thread where it pays, which is at a call or a reading. So more kinds of split serve locks:
+
+| the thread | is split | what is left |
+|---|---|---|
+| has been found paying by another | steadily, for 3% of its member's CPU time | A lock that it takes only around a call still looks held in between. A `trylock` waits up to about 0.2 s, and longer in a process that writes many megabytes. |
+| has been found so, and another has spun on its memory in vain | once for each such spin, so at least every 4 ms | A spin lock still waits tens of milliseconds. |
+| held a lock at a split, and another waited for that | whenever another is due, while that keeps happening. Work under one lock then takes turns on several CPUs, at several times the real time. | Only spin locks, POSIX semaphores and the mutexes of C, C++ and Rust are recognised. Work under any other lock, with no call in it, is charged side by side. So can turns of some 25 µs or less under a spin lock be, if a clock reading follows each. Work under a spin lock reads about 1.5 times as long as it should, and over twice on a crowded host. |
+
+**Splits also keep a task from beating its time-out.** A thread's first 16 bursts, and the 16 after one of 0.25 ms or more, are split when something is due, though not before 0.25 ms.
+That may take 5% of the member's CPU time, and 0.1 s beyond that. Other bursts run whole, or [until a tick](../docs/internals/time.md#long-bursts): a rare task, and those of a process that is interrupted all the time.
+
+To look for races, give the member `cpus = 2` and use `--repeat`. Free computing has no splits.
+
+## Kinds of spin
+
+**A thread that spins on another's store** pays until the time of that store, and then for the hand-over.
+
+| the loop | a hand-over takes | real time |
+|---|---|---|
+| comes back to the same state within 512 instructions, as a spin lock, a barrier or a poll of a few queues does | 5 µs | 0.15 to 0.5 ms |
+| does so with a back-off between its polls: a loop of one `PAUSE` that counts up to 4,096 in a register, or up to about 100 `PAUSE`s in any other form | 5 µs, and what is left of the back-off | about 1 ms for each waiter, and up to 5 ms for the second kind |
+| counts its rounds, and touches the same addresses in each, as in OpenMP or an interpreter | 20 µs | from 0.5 ms, and tens of milliseconds in an interpreter |
+| makes calls or reads the clock in each round | up to 50 µs | as on Linux |
+| backs off for longer or ever longer, reads its back-off's length from memory at each `PAUSE`, or is of any other kind | as a [long burst](../docs/internals/time.md#long-bursts): some 3 ms | as much |
+
+A thread that ends another's spin and then spins itself is charged at least 10 µs for what it did in between, however little.
+Longer work between two hand-overs reads up to 60% long, and twice as long beside a loop that counts. A thread's first spin in each loop may be off by up to 8 ms, and an interpreter's
+may go unrecognised for a second. After long work, so may any new loop for about 0.1 s. With free computing only the first kind and the third are seen.
+
+A short loop that works on a few words looks like one that counts. It is let off only if a store makes it leave: by a call, a store to other memory, or a path of over 48 instructions.
+So work that another thread keeps steering onto such a path, and back, can read 40% short. A signal does not let it off.

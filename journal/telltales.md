@@ -54,3 +54,16 @@ Mapping pages that the agent had marked once would save those, and was not built
   bit for the x87 differed in 200 of 200. glibc's lazy binding does not ask for that part. A non-zero register from the start would cure it, as `xmm14` does for SSE,
   but every switch of threads would then save the x87, so it was not built.
 - Generated code is [searched only in part](bugs/rdrand-spoils-replay-silently.md), and functions with neither table nor symbol are not. Two tests of what a difference looks like now hide their `rdrand` there.
+
+## What is searched, and when
+
+The search covers the functions that a file's `.eh_frame` section, its symbols or Go's table name, in static programs too. It takes about 1 ms for each
+megabyte of code, off the cluster's clock, and an agent remembers what it has found. A large file with AES instructions may be a certified
+library that hashes its own code, so its bytes are put back if it reads up to them. They change again when their page first runs, or runs again after the reader has passed it.
+
+Code that a program generates or maps shared is never changed. When a thread first enters a page of it, Lockstep follows the direct jumps from there
+within the page, and a telltale on the way makes the run not replayable. That is repeated after a process's first 1,000 to 2,000 calls and `mprotect`s.
+All bytes of such a page are searched for `rdrand`, `rdseed`, `rdpid` and `rdpru` then too, before each of a process's first 100 stores to a page that has just run, and when it is unmapped or its process ends.
+Stores are watched on at most 100 pages, and not on the first stack, in shared anonymous memory, or in a page with the bytes of `rdtsc`.
+
+A telltale is missed in a large library with AES that has changed its code's protection, or has read a page that had run and not gone on upwards, or has read and run it by turns over 64 times.

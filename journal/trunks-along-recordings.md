@@ -51,3 +51,8 @@ tear-down are not where a search's time goes, and even with no kernel at all it 
   to following, and a difference there costs a search its states.
 - **More branches for each job.** That saves at most half of the prefixes' share, and each sign then gets its turn half as often.
 - **Draw fewer kills.** That counts more branches and finds less.
+
+## When a run starts from one
+
+A [search](../docs/internals/search.md#how-it-chooses) also has trunks kept along its recordings. A run starts from one only if its faults, its forks and its recording are the same up
+to there, and it is checked as any replay is. These trunks give way to others under the cap, and go after five idle minutes.

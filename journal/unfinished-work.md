@@ -53,3 +53,9 @@ Medians of `benches/fork.py` in ms, in three alternating runs on 8 cores of a lo
 | on four agents | 6.7, 7.2, 7.4 | 7.6, 8.2, 8.9 |
 
 The second commit also changed how spread parts wake, so the extra millisecond on four agents may belong to either.
+
+## Writes that land late
+
+The output of a lost attempt or a removed cluster is deleted at once, and by the next leader if this one stops first. Only
+a write that had already begun or been signed can land after that. Callers never see it. Deletions are repeated for ten minutes, and what lands later goes within a day of being `--retention` old. A search's runs that an
+earlier leader stored go with their batch.

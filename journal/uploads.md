@@ -54,3 +54,27 @@ Each source has three turns, so a slow one gets little to do. Chunks have no dig
 
 The first row's 60 hosts probably ran out of the one machine's cores: each host takes about 0.9 core-seconds for 100 MB. Where the links are the limit, twice the
 hosts lose a fifth more. With the whole 400 MB at 2,400 Mbit/s, 30 hosts lost 8.5 s, at a load of about 45.
+
+## The shelf and the agents' caches
+
+A member's `files` and image go to the farm as [uploads](../docs/api.md), which are named by their contents. A file or subfolder of 8 MiB or more
+is an upload of its own, so an edit sends only the *piece* that it is in. A folder has at most 64 pieces, and each small file counts as 8 KiB.
+Results show each piece as an entry of `files`.
+
+Commands keep uploads of 1 MiB or more on a *shelf*, `~/.cache/lockstep` or under `XDG_CACHE_HOME`. They read a file again only if its inode, size,
+mode or times have changed, the time of change included, or if it was under 2 s old. They write its dirty pages back first, so that a store through a mapping changes its times.
+On a file system that cannot show where a file lies on its disk, such as `tmpfs`, NFS or ZFS, they read it every time. Folders of results get copies, and a temporary farm runs from the shelf by hard links. Across file systems those become copies too, so keep the shelf and `TMPDIR` on one.
+The shelf holds 4 GiB of uploads, and as much again unpacked. All or any of it is safe to delete while no command runs.
+
+On a farm of three hosts or more, agents that need the same upload at once get its chunks from each other, on the port that they listen on.
+The object store serves each chunk about once. A peer that gives nothing for 3 s is passed over, and an agent that reaches no peer uses the store alone.
+The whole is checked against its digest. An agent keeps the packed form for a minute, beside the unpacked one.
+
+An agent drops files that no cluster uses when its cache passes `--cache`, or when they hold more of its disk than is free. With under a quarter
+of the disk free (at least 64 MiB, and at most 1 GiB) it drops them all, and its idle kept trunks too.
+If another program, such as a cleaner of caches, deletes some of them, they are fetched again, and a cluster that was using them fails as by a fault of its host.
+That is checked before each verdict, exit code, copy, fork, pause and end of a hold, and now and then while it runs.
+
+## Uploads in folders of results
+
+Without reflinks, one command copies at most 256 MiB of them, or half of the disk's room. Its further folders share a read-only copy by hard links, and likewise a compressed spare in `.lockstep-uploads`. A disk with no room for both gets only the spare.

@@ -94,3 +94,10 @@ instructions that cannot be trapped was about 2% of leases' samples, and the res
 | A 100 ms slice, or `SCHED_IDLE` | 3.8 µs a hand-off, as before. |
 
 Not built: a path for short sleeps that skips the scheduler. etcd makes 1.2 million, so by arithmetic it could gain 2%, and it would repeat the scheduler's rules.
+
+## When a member waits in line
+
+A member with at most three others due before it *waits in line*: it yields the core and stays in the host's queue, which costs under half
+of sleeping and being woken. A yield gives the core to any other work that wants it, so members only sleep while their cluster has lately lost
+more than a twentieth of its time that way. A process also stops waiting in line while that has mostly been vain.
+A member that is due for a timer leaves its next turn to the process whose timer that is.

@@ -37,3 +37,13 @@ Without a closing mark, a log from an earlier boot is read as having lost its ta
 - A store to a hole in a mapped file raises SIGBUS on a full disk, so pages are allocated when they are made. Segments claim space
   ahead, and a host that cannot claim more declines warps while those under way still fit.
 - Records are stored as two differences in variable-length integers, about 6 bytes where a slot has 32.
+
+## How a log ends
+
+| what a log ends with | meaning |
+|---|---|
+| a closing mark | the cluster ended, and the log is whole |
+| no mark, in the same boot of the host | the agent is running or has crashed; no guest here has run after a later warp |
+| no mark after a reboot, or damage | the tail may be lost, and the cluster has failed |
+
+A torn last block is harmless, since its records are still in the page.
