@@ -60,3 +60,11 @@ Instructions for 20,000 round trips of 32 bytes through the stack alone, half be
 | with the hooks out of line, and addresses compared as numbers | 199 |
 
 That leaves 190 instructions for each packet, none of them in netfilter. A second path for members with no rules would win those back, and repeat the logic.
+
+## When entries are forgotten
+
+Entries last for Linux's times. They have no timers, and so cost no [warp](../docs/internals/warps.md): one is found to be over when something looks. They can be
+listed and deleted, but not made or changed by hand. A full table forgets a few entries at once, the oldest first: closed TCP connections, then entries that are
+not `ASSURED`, then half-closed connections. With none of those, it drops new connections. Linux takes up to a minute to forget closed ones.
+
+An entry counts as 320 bytes of the member's `memory`, and an element of a set as 96. While they come to 1 MiB, those that are over are freed every 10 s.

@@ -53,3 +53,10 @@ Old and new ran at the same time on one core of a busy 32-vCPU VM, three times. 
 | Kubernetes eviction | 10.2, 10.3, 10.3 | 10.2, 10.4, 10.2 | 31,300 | 24,900 |
 
 With free computing and one seed, Sentinel went from 35,328 warps to 35,432, and etcd from 137,872 to 137,927.
+
+## Windows and buffers
+
+TCP follows Linux 6.1. It starts with ten segments of 1,448 bytes, and grows its window by cubic or reno. It finds losses by selective acknowledgements and
+tail probes, and takes back a cut that was needless. A send buffer starts at 46 kB and grows with the window to 4 MiB, and a write may pass it to fill a batch of up to 64 KiB. A receive buffer starts at 128 KiB and grows
+with the pace of reading to 6 MiB, of which half is offered. An acknowledgement waits up to 40 ms for a reply to carry it, so a request in two writes stalls
+without `TCP_NODELAY`.
