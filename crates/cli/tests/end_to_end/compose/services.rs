@@ -361,6 +361,21 @@ fn each_start_gives_out_the_same_process_ids() {
 }
 
 #[test]
+fn a_hook_changes_none_of_those_ids() {
+    let keys = json!({"post_start": [{"command": "sh -c '(true); (true)'"}]});
+    assert_eq!(in_two_starts("usleep 1000000; sh -c 'echo $PPID $$'", ":", keys, ""), ["2 4\n"; 2]);
+}
+
+#[test]
+fn a_starts_peak_has_none_of_the_last_ones_files_in_memory() {
+    let show = "echo $(($(cat /sys/fs/cgroup/memory.peak) >> 24))";
+    let change = "for at in /dev/shm /t; do head -c 33554432 /dev/zero > $at/x; done";
+    for fault in ["", "{at = '5s', relaunch = 'a'}"] {
+        assert_eq!(in_two_starts(show, change, json!({"tmpfs": ["/t"]}), fault), ["0\n"; 2], "{fault}");
+    }
+}
+
+#[test]
 fn a_start_has_none_of_the_last_ones_mounts_and_groups() {
     let show = "sort /proc/mounts; ls /sys/fs/cgroup; cat /sys/fs/cgroup/cgroup.subtree_control";
     for change in [

@@ -95,6 +95,11 @@ impl Account {
         self.settings.get()
     }
 
+    pub(super) fn forget_peak(&self) {
+        self.peak.reset();
+        self.most_file_bytes.set(self.file_bytes.get());
+    }
+
     pub(super) fn lowest_limit(&self) -> Option<u64> {
         self.settings().max.into_iter().chain(self.settings().high).min()
     }

@@ -104,7 +104,7 @@ pub fn power_off() {
     cpu::USED_AT_BOOT_NS.set(sched::cpu_ns());
 }
 
-/// Gives a container a new tree. A caller's commands, which live on, come along.
+/// Gives a container a new tree. A caller's commands, which live on, come along. Call it once its files in memory have gone.
 pub fn renew_for_container() {
     let root = root();
     let groups = root.subtree().split_off(1);
@@ -115,7 +115,7 @@ pub fn renew_for_container() {
     root.delegated.take();
     root.devices.clear();
     root.pids.peak.take();
-    root.memory.peak.reset();
+    root.memory.forget_peak();
     root.memory.events.iter().for_each(|count| count.set(0));
     cpu::USED_AT_BOOT_NS.set(sched::cpu_ns());
 }

@@ -3,7 +3,7 @@
 use super::{command, console, outbox, power};
 use crate::{
     fs,
-    ns::{self, Pid},
+    ns::{self, Count, Pid},
     prelude::*,
     process::{self, Launch, Status},
     sched::{self, NEVER, TaskKind, clock},
@@ -63,9 +63,9 @@ pub(super) fn prepare_start() {
     HAS_STARTED.set(true);
     if is_anew {
         ns::renew_for_container();
-        crate::cgroup::renew_for_container();
         HAS_SYSCTLS.set(false);
         fs::renew_for_container();
+        crate::cgroup::renew_for_container();
         mount_volumes();
     } else if LACKS_MOUNTS.get() {
         mount_volumes();
@@ -137,7 +137,7 @@ pub(super) fn attend(run: u64) {
     AWAITS_HEALTH.set(boot.service.health_check.is_some());
     let attendant = sched::spawn(TaskKind::Service, move || {
         while let Some((command, overrides)) = boot.service.post_start.get(HOOKS_DONE.get()) {
-            match run_unseen(run, command, overrides.clone(), NEVER) {
+            match run_unseen(run, command, overrides.clone(), Count::Aside, NEVER) {
                 Some(0) => HOOKS_DONE.update(|count| count + 1),
                 Some(code) if super::signal_faults::explain(code) => _ = wait(run, clock::now() + SECOND_NS, || false),
                 failure => return failure.map(News::HookFailed).into_iter().for_each(tell),
@@ -169,7 +169,7 @@ fn wait(run: u64, until_ns: u64, is_done: impl Fn() -> bool) -> Option<()> {
 }
 
 /// Gives a command's exit code, and drops its output. It is killed at the deadline.
-fn run_unseen(run: u64, command: &[String], overrides: Overrides, deadline_ns: u64) -> Option<i32> {
+fn run_unseen(run: u64, command: &[String], overrides: Overrides, count: Count, deadline_ns: u64) -> Option<i32> {
     let (exit, task, null) =
         is_attended(run).then(|| (Rc::new(Cell::new(None)), sched::current(), vfs::open_null()))?;
     let noted = exit.clone();
@@ -177,7 +177,8 @@ fn run_unseen(run: u64, command: &[String], overrides: Overrides, deadline_ns: u
         noted.set(Some(code));
         task.wake();
     });
-    let pid = process::launch(Launch { overrides, ..Launch::new(command.to_vec(), [null.clone(), null], on_exit) });
+    let pid =
+        process::launch(Launch { overrides, count, ..Launch::new(command.to_vec(), [null.clone(), null], on_exit) });
     wait(run, deadline_ns, || exit.get().is_some())?;
     if exit.get().is_none() {
         kill_launch(pid);
@@ -197,7 +198,8 @@ fn check_health(run: u64, check: &HealthCheck) -> Option<()> {
         let is_starting = || health.is_none() && clock::now() < lenient_until_ns;
         wait(run, clock::now() + if is_starting() { check.start_interval_ns } else { check.interval_ns }, || false)?;
         let counts = !is_starting();
-        let has_passed = run_unseen(run, &check.command, Overrides::default(), clock::now() + check.timeout_ns)? == 0;
+        let has_passed =
+            run_unseen(run, &check.command, Overrides::default(), Count::Usual, clock::now() + check.timeout_ns)? == 0;
         failures = if has_passed { 0 } else { failures + u64::from(counts) };
         if (has_passed || failures >= check.retries) && health.replace(has_passed) != Some(has_passed) {
             AWAITS_HEALTH.set(false);

@@ -17,7 +17,7 @@ pub use calls::{FLAGS, unshared};
 pub use cgroup::CgroupNamespace;
 pub use ipc::IpcNamespace;
 pub use net::NetNamespace;
-pub use pid::{INIT_PID, Pid, PidNamespace};
+pub use pid::{Count, INIT_PID, Pid, PidNamespace};
 pub use user::UserNamespace;
 pub use uts::UtsNamespace;
 

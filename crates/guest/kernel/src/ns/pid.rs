@@ -10,6 +10,16 @@ use smallvec::SmallVec;
 /// The first process of a namespace. In the initial one, it is the kernel.
 pub const INIT_PID: u32 = 1;
 const MAX_LEVEL: usize = 32;
+/// The ids that are [given out aside](Count::Aside) begin after this.
+const LAST_BEFORE_ASIDE: u32 = 20_000;
+
+/// Which count gives a thread its id.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Count {
+    Usual,
+    /// For what runs in only some of a container's starts, and must not change the others' ids.
+    Aside,
+}
 
 #[derive(Default)]
 pub struct PidNamespace {
@@ -20,6 +30,7 @@ pub struct PidNamespace {
     last_number: Cell<u32>,
     /// Where the numbers go on once the first has been given out.
     resume_after: Cell<u32>,
+    last_aside: Cell<Option<u32>>,
     thread_count: Cell<usize>,
     /// Its first process has ended, so no other can be born here.
     pub is_closed: Cell<bool>,
@@ -34,6 +45,7 @@ struct Numbers {
     namespace: Rc<PidNamespace>,
     /// From the initial namespace down.
     by_level: SmallVec<[u32; 4]>,
+    count: Count,
     /// A live thread, or the first thread of a process that has not been reaped.
     thread: RefCell<Option<Rc<Thread>>>,
 }
@@ -82,23 +94,29 @@ impl PidNamespace {
     }
 
     /// Numbers a thread that is about to be born here.
-    pub fn new_pid(self: &Rc<Self>) -> Result<Pid> {
+    pub fn new_pid(self: &Rc<Self>, count: Count) -> Result<Pid> {
         if self.is_closed.get() {
             return Err(Errno::ENOMEM);
         }
         let limit = crate::system::tuned(|it| &it.pid_max) as u32;
-        let free = |it: &Self| next_id(it.last_number.get(), limit, |number| it.taken.borrow().contains_key(&number));
+        let is_aside = |it: &Self| count == Count::Aside && it.is_initial();
+        let last = |it: &Self| match is_aside(it) {
+            true => it.last_aside.get().unwrap_or(LAST_BEFORE_ASIDE),
+            false => it.last_number.get(),
+        };
+        let free = |it: &Self| next_id(last(it), limit, |number| it.taken.borrow().contains_key(&number));
         let mut by_level: SmallVec<_> = self.ancestry().map(free).collect::<Option<_>>().ok_or(Errno::EAGAIN)?;
         Ok(Pid(Some(Rc::new_cyclic(|this| {
-            self.ancestry().zip(&by_level).for_each(|(namespace, &number)| namespace.take_number(number, this));
+            for (namespace, &number) in self.ancestry().zip(&by_level) {
+                match is_aside(namespace) {
+                    true => namespace.last_aside.set(Some(number)),
+                    false => namespace.last_number.set(number.max(namespace.resume_after.take())),
+                }
+                namespace.taken.borrow_mut().insert(number, this.clone());
+            }
             by_level.reverse();
-            Numbers { namespace: self.clone(), by_level, thread: RefCell::default() }
+            Numbers { namespace: self.clone(), by_level, count, thread: RefCell::default() }
         }))))
-    }
-
-    fn take_number(&self, number: u32, holder: &Weak<Numbers>) {
-        self.last_number.set(number.max(self.resume_after.take()));
-        self.taken.borrow_mut().insert(number, holder.clone());
     }
 
     /// Whoever has this number here. It may be a group's or a session's, whose leader has gone.
@@ -133,6 +151,10 @@ impl PidNamespace {
 }
 
 impl Pid {
+    pub fn count(&self) -> Count {
+        self.0.as_ref().map_or(Count::Usual, |numbers| numbers.count)
+    }
+
     pub fn id(&self) -> u32 {
         self.numbers().first().map_or(0, |&id| id)
     }

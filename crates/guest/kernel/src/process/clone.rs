@@ -102,7 +102,7 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
     let group = destination(thread, &request)?;
     group.require_room()?;
     let inheritance = inherit(thread, &request, &group)?;
-    let pid = inheritance.namespaces.pid.new_pid()?;
+    let pid = inheritance.namespaces.pid.new_pid(thread.process.launch.count())?;
     let (tid, own_tid) = (pid.number_in(thread.process.pid_namespace()), pid.number());
     let process =
         if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, &pid, &request, &group)? };

@@ -33,19 +33,30 @@ pub struct Launch {
     /// it was killed, or 127 after a line on `stderr` if it could not start.
     pub on_exit: ExitHook,
     pub overrides: Overrides,
+    /// It gives the ids of its descendants too.
+    pub count: ns::Count,
 }
 
 impl Launch {
     pub fn new(command: Vec<String>, [stdout, stderr]: [Rc<OpenFile>; 2], on_exit: ExitHook) -> Self {
-        Self { prelude: || {}, command, stdin: None, stdout, stderr, on_exit, overrides: Overrides::default() }
+        Self {
+            prelude: || {},
+            command,
+            stdin: None,
+            stdout,
+            stderr,
+            on_exit,
+            overrides: Overrides::default(),
+            count: ns::Count::Usual,
+        }
     }
 }
 
 /// Starts a command and names its first process. It may be called outside any task.
 pub fn launch(launch: Launch) -> ns::Pid {
-    let Launch { command, stdin, stdout, stderr, on_exit, prelude, overrides } = launch;
+    let Launch { command, stdin, stdout, stderr, on_exit, prelude, overrides, count } = launch;
     let namespaces = ns::initial();
-    let pid = namespaces.pid.new_pid().expect("the kernel is the first process here, and never ends");
+    let pid = namespaces.pid.new_pid(count).expect("the kernel is the first process here, and never ends");
     let process =
         Rc::new(Process { on_exit: RefCell::new(Some(on_exit)), launch: pid.clone(), ..Process::new(pid.clone()) });
     cgroup::root().admit(&process);
