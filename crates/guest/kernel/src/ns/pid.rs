@@ -231,7 +231,8 @@ mod tests {
     fn a_thread_is_seen_from_above_and_not_from_aside() {
         let initial = Rc::new(PidNamespace::initial(0));
         let (own, sibling) = (initial.new_child().unwrap(), initial.new_child().unwrap());
-        let (outer, _neighbour, inner) = (initial.new_pid().unwrap(), sibling.new_pid(), own.new_pid().unwrap());
+        let (outer, _neighbour, inner) =
+            (initial.new_pid(Count::Usual).unwrap(), sibling.new_pid(Count::Usual), own.new_pid(Count::Usual).unwrap());
         assert_eq!([&initial, &own, &sibling].map(|viewer| inner.number_in(viewer)), [4, 1, 0]);
         assert_eq!([&initial, &own].map(|viewer| viewer.number_of(outer.id())), [2, 0]);
         assert_eq!(own.find(1).id(), 4);
@@ -241,8 +242,8 @@ mod tests {
     fn numbers_are_free_once_nothing_holds_them() {
         let initial = Rc::new(PidNamespace::initial(0));
         let own = initial.new_child().unwrap();
-        let held = own.new_pid().unwrap();
-        drop(own.new_pid());
+        let held = own.new_pid(Count::Usual).unwrap();
+        drop(own.new_pid(Count::Usual));
         assert_eq!([1, 2].map(|number| own.find(number).id()), [held.id(), 0]);
         assert_eq!(initial.taken.borrow().len(), 1);
     }
