@@ -128,6 +128,23 @@ static void loads_from_a_file_count_too(void) {
     for (int way = 0; way < 5; way++) NEAR(peak_of(CHILD(load_and_lose(file, way))), HELD);
 }
 
+static void load_what_came_later(int file, int way) {
+    OK(ftruncate(file, 0)), OK(ftruncate(file, way % 2 ? HELD : 0));
+    volatile char *held = OK(mmap(NULL, 2 * HELD, PROT_READ, way < 2 ? MAP_SHARED : MAP_PRIVATE, file, 0));
+    for (int at = 0; way % 2 && at < HELD / 2; at += 4096) EQ(held[at], 0);
+    OK(ftruncate(file, 0));
+    for (int at = 0; at < HELD; at += 4096) EQ(pwrite(file, "x", 1, at), 1);
+    NEAR(status_kib("VmRSS:"), 0);
+    for (int at = 0; at < HELD; at += 4096) EQ(held[at], 'x');
+}
+
+static void so_do_loads_where_it_has_grown_and_those_of_calls(void) {
+    int file = OK(open(".", O_RDWR | O_TMPFILE, 0600)), copy = OK(open(".", O_RDWR | O_TMPFILE, 0600));
+    for (int way = 0; way < 4; way++) NEAR(peak_of(CHILD(load_what_came_later(file, way))), HELD);
+    char *held = OK(mmap(NULL, HELD - 4096, PROT_READ, MAP_SHARED, file, 0));
+    NEAR(peak_of(CHILD(EQ(write(copy, held, HELD - 4096), HELD - 4096))), HELD);
+}
+
 static void the_most_that_was_mapped_is_kept(void) {
     long size_kib = status_kib("VmSize:"), data_kib = status_kib("VmData:");
     char *held = reserve(HELD);
@@ -139,6 +156,7 @@ static void the_most_that_was_mapped_is_kept(void) {
 
 int main(void) {
     RUN_APART(loads_from_a_file_count_too);
+    RUN_APART(so_do_loads_where_it_has_grown_and_those_of_calls);
     RUN_APART(the_most_that_was_mapped_is_kept);
     RUN_APART(what_was_given_back_counts_once);
     RUN_APART(a_parent_learns_the_peak_of_its_largest_descendant);

@@ -36,13 +36,15 @@ pub fn fill(sink: Sink, most: usize, store: impl Fn(Sink) -> Result) -> Result {
     }
 }
 
+type Admitting = fn(Range<usize>, &mut dyn FnMut() -> Result) -> Option<Result>;
+
 /// Has `load` take a program's bytes, and go on if it stopped at a page that a program's fault would have opened.
 /// It is also given how many it has taken already.
 #[inline]
-fn drain(address: usize, len: usize, mut load: impl FnMut(Source, usize) -> Result) -> Result {
+fn drain(address: usize, len: usize, admitting: Admitting, mut load: impl FnMut(Source, usize) -> Result) -> Result {
     match load(Source::User { address, len }, 0) {
         outcome if outcome == Ok(len) => outcome,
-        outcome => mm::admitting_loads(address..address.saturating_add(len), &mut || match outcome {
+        outcome => admitting(address..address.saturating_add(len), &mut || match outcome {
             Ok(taken) => {
                 Ok(taken + load(Source::User { address: address + taken, len: len - taken }, taken).unwrap_or(0))
             }
@@ -109,7 +111,9 @@ impl<T: FromBytes + IntoBytes> Ptr<T> {
     #[inline]
     pub fn read_slice(self, into: &mut [T]) -> Result<()> {
         let into = into.as_mut_bytes();
-        drain(self.address, into.len(), |source, taken| copy(source, Sink::Kernel(&mut into[taken..])))?;
+        drain(self.address, into.len(), mm::admitting_loads, |source, taken| {
+            copy(source, Sink::Kernel(&mut into[taken..]))
+        })?;
         Ok(())
     }
 
@@ -300,7 +304,9 @@ impl<'a> Reader<'a> {
     pub fn drain_with(&mut self, most: usize, mut take: impl FnMut(Source, usize) -> Result) -> Result {
         self.cursor.advance(most, |span, moved| match self.kernel {
             Some(bytes) => take(Source::Kernel(&bytes[span]), moved),
-            None => drain(span.start, span.len(), |source, taken| take(source, moved + taken)),
+            None => {
+                drain(span.start, span.len(), mm::admitting_offered_loads, |source, taken| take(source, moved + taken))
+            }
         })
     }
 

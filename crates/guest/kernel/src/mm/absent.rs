@@ -43,6 +43,13 @@ impl AddressSpace {
         }
     }
 
+    /// Call it when a part of a mapping has gained pages with its file, before it is presented anew.
+    pub(super) fn close_grown(&self, part: &Region) {
+        if part.protection & PROT_EXEC == 0 && self.region_at(part.start).is_some_and(|it| it.are_loads_trapped()) {
+            self.absent.borrow_mut().insert(part.start..part.end);
+        }
+    }
+
     #[inline]
     pub(super) fn has_absent(&self, range: &Range<usize>) -> bool {
         let absent = self.absent.borrow();

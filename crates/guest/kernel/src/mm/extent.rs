@@ -252,7 +252,13 @@ impl Extent {
         let before = self.mappable_bytes();
         self.size.set(size);
         let after = self.mappable_bytes();
-        view::outdate(self, &(before.min(after)..before.max(after)), |_| true)
+        view::for_each_mapping(self, &(before.min(after)..before.max(after)), |space, part| {
+            if after > before {
+                space.close_grown(&part);
+            }
+            space.outdate(part.start..part.end);
+            Ok(())
+        })
     }
 
     /// Before the file grows to `end`, forgets what a mapping stored past its old end.

@@ -159,6 +159,14 @@ pub fn admitting_loads(range: Range<usize>, load: &mut dyn FnMut() -> Result) ->
     outcome
 }
 
+/// The same where a program has offered the bytes, so that those which are taken count as its own loads.
+#[cold]
+pub fn admitting_offered_loads(range: Range<usize>, load: &mut dyn FnMut() -> Result) -> Option<Result> {
+    let outcome = admitting_loads(range.clone(), load)?;
+    in_view()?.note_loads_by_call(&(range.start..range.start + outcome.unwrap_or(0)));
+    Some(outcome)
+}
+
 /// Takes note that the host had no page for an address in view, and fails the cluster unless it is past a file's end.
 #[cold]
 pub fn note_missing_page(address: usize) {

@@ -5,7 +5,7 @@
 
 use super::{
     AddressSpace, Precision, Region,
-    census::{BLOCK_BYTES, common, parts_to_list},
+    census::{BLOCK_BYTES, blocks_around, common, parts_to_list},
 };
 use crate::{
     prelude::*,
@@ -76,6 +76,16 @@ impl AddressSpace {
     pub(super) fn note_loads(&self, part: &Region) {
         if !host_tells_of_loads() && part.extent().is_some() && !part.backed().is_empty() {
             self.census.of_files.borrow_mut().extend(self.absent.borrow().gaps(&part.backed()));
+        }
+    }
+
+    /// A call has read a range for its program. That opens no absent page.
+    pub(super) fn note_loads_by_call(&self, range: &Range<usize>) {
+        if !host_tells_of_loads() && !range.is_empty() {
+            let read = self.absent_in(range).into_iter().filter_map(|part| {
+                Some(common(&blocks_around(&(part.start..part.end)), &self.region_at(part.start)?.backed()))
+            });
+            self.census.of_files.borrow_mut().extend(read);
         }
     }
 
