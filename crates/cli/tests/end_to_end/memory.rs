@@ -59,6 +59,19 @@ fn every_kind_of_memory_counts_against_the_process_that_took_it() {
 }
 
 #[test]
+fn what_a_victim_wrote_to_shared_memory_past_the_cap_kills_no_bystander() {
+    passes("overshoots", "memory = '64MiB'\n");
+}
+
+#[test]
+fn one_call_takes_at_most_twice_the_members_memory_to_bring_pages_in() {
+    let (scratch, episode) = holding("locks", "memory = '32MiB'\n");
+    scratch.run(&episode, &[]).exits(0);
+    let notices = scratch.report("episode")["notices"].to_string();
+    assert_eq!(notices.matches("killed while using 64 MiB").count(), 2, "{notices}");
+}
+
+#[test]
 fn a_vast_reservation_changes_no_count() {
     passes("reservations", "memory = '64MiB'\n");
 }

@@ -62,6 +62,25 @@ static void victims(void) {
     _exit(0);
 }
 
+// In a member of 64 MiB, workers go far past that in one call, in a pool that their parent maps too.
+static void overshoots(void) {
+    char *pool = map(96 * MIB, MAP_SHARED | MAP_NORESERVE, -1);
+    int zeroes = OK(open("/dev/zero", O_RDONLY));
+    for (int round = 0; round < 2; round++) {
+        EQ(wait_status(CHILD(EQ(read(zeroes, pool, 96 * MIB), 96 * MIB); for (;;) {})), SIGKILL);
+        work();
+    }
+    EQ(wait_status(CHILD(take(8, MAP_PRIVATE, -1); for (;;) {})), SIGKILL);
+}
+
+// In a member of 32 MiB, workers ask for 1 GiB in one call.
+static void locks(void) {
+    long bytes = 1024 * MIB;
+    char *arena = map(bytes, MAP_PRIVATE | MAP_NORESERVE, -1);
+    EQ(wait_status(CHILD(OK(mlock(arena, bytes)); for (;;) {})), SIGKILL);
+    EQ(wait_status(CHILD(OK(madvise(arena, bytes, MADV_POPULATE_WRITE)); for (;;) {})), SIGKILL);
+}
+
 // In a member of 64 MiB, a vast reservation neither doubles what a worker shares nor hides what it copies.
 static void reservations(void) {
     long bytes = 40 << 10;
@@ -126,6 +145,8 @@ int main(int count, char **arguments) {
 #define WAY(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     WAY(branch);
     WAY(victims);
+    WAY(overshoots);
+    WAY(locks);
     WAY(reservations);
     WAY(holes);
     WAY(small_files);

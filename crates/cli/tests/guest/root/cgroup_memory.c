@@ -149,6 +149,14 @@ static void a_memory_file_counts_for_the_one_that_fills_it(void) {
     end(bystander);
 }
 
+static void one_that_only_maps_shared_memory_outlives_the_one_that_fills_it(void) {
+    make("pool", "32M");
+    join("pool");
+    char *pool = OK(mmap(NULL, 48 * MIB, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    EQ(wait_status(CHILD(fill(1, MAP_PRIVATE); read(OK(open("/dev/zero", O_RDONLY)), pool, 48 * MIB), getppid())), SIGKILL);
+    OK(munmap(pool, 48 * MIB));
+}
+
 static void adjustments(void) {
     const char *path = "/proc/self/oom_score_adj";
     EQ(write(OK(open(path, O_WRONLY)), "-5", 3), 3);
@@ -210,6 +218,7 @@ int main(void) {
     RUN(the_one_over_its_limit_dies_and_its_neighbour_lives);
     RUN(the_victim_is_the_largest_after_adjustment);
     RUN(a_memory_file_counts_for_the_one_that_fills_it);
+    RUN_APART(one_that_only_maps_shared_memory_outlives_the_one_that_fills_it);
     RUN_APART(adjustments);
     RUN(growth_past_high_is_slow);
     RUN(pages_that_are_only_read_cost_nothing);

@@ -8,7 +8,7 @@
 use super::{Cgroup, Controllers};
 use crate::{
     machine,
-    mm::{Peak, Precision},
+    mm::{self, Peak, Precision},
     prelude::*,
     process::{self, Process},
     sched::{self, clock},
@@ -231,6 +231,9 @@ impl Cgroup {
                 self.memory.settings().max.unwrap_or(0) >> 20,
             ));
             self.kill_for_memory(&victim);
+            if !matches!(occasion, Occasion::Setting) {
+                self.excuse_overshoot(&victim);
+            }
         }
         used
     }
@@ -242,16 +245,26 @@ impl Cgroup {
         if used.is_none() && (is_far_off || **host_ns < safe_until_ns) {
             return None;
         }
-        let mut living = self.all_living();
-        living.retain(|process| process.is_alive());
         let limit = self.memory.lowest_limit().unwrap_or(0);
-        let measure = |precision| process::total_bytes(&living, precision) + self.memory.file_bytes.get();
+        let measure = |precision| self.counted_bytes(precision);
         let used = *used.insert(sched::off_the_clock(|| Precision::exact_past(limit, measure)));
         let room_ns = limit.saturating_sub(used) / MOST_BYTES_PER_NS;
         self.memory.safe_until_host_ns.set(meter::lap_began_ns() + room_ns);
         let max = self.memory.settings().max.filter(|&max| used > max)?;
-        sched::off_the_clock(|| process::choose_victim(&living, max, Process::used_bytes))
+        sched::off_the_clock(|| process::choose_victim(&self.survivors(), max, Process::used_bytes))
             .map(|(_, victim)| victim.pid.into())
+    }
+
+    fn survivors(self: &Rc<Self>) -> Vec<Rc<Process>> {
+        self.all_living().into_iter().filter(|process| process.is_alive()).collect()
+    }
+
+    /// What counts against its limits. This leaves no trace.
+    fn counted_bytes(self: &Rc<Self>, precision: Precision) -> u64 {
+        match self.is_root() {
+            true => process::member_bytes(precision),
+            false => process::total_bytes(&self.survivors(), precision) + self.memory.file_bytes.get(),
+        }
     }
 
     /// Kills a process because this group is short of memory, and with it any group inside that dies together.
@@ -267,6 +280,17 @@ impl Cgroup {
         for process in [victim.clone()].into_iter().chain(others).filter(|process| process.is_alive()) {
             process.cgroup().note(Event::OomKill);
             process::kill(&process, process::Status::Killed(SIGKILL));
+        }
+    }
+
+    /// Call it once a process has been killed for growing past this group's `memory.max`.
+    pub fn excuse_overshoot(self: &Rc<Self>, victim: &Process) {
+        if let Some((space, max)) =
+            victim.space().filter(|it| it.has_shared_memory()).zip(self.shown_memory_settings().max)
+        {
+            let survivors = Vec::from_iter(self.survivors().iter().filter_map(|process| process.space()));
+            let past_bytes = || self.counted_bytes(Precision::Exact) as i64 - max as i64;
+            sched::off_the_clock(|| mm::excuse_overshoot(&space, &survivors, past_bytes()));
         }
     }
 

@@ -257,6 +257,7 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
     if matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED | MADV_FREE | MADV_REMOVE | MADV_PAGEOUT) {
         space.before_release(&range);
     }
+    let mut populator = locking::Populator::new();
     // As on Linux, the parts that are mapped take the advice even if others are not.
     for part in space.within(&range) {
         let anonymous = matches!(part.backing, Backing::Zero);
@@ -287,9 +288,11 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             MADV_WIPEONFORK if anonymous => wish(Wishes { wipe_on_fork: true, ..part.wishes }),
             MADV_KEEPONFORK => wish(Wishes { wipe_on_fork: false, ..part.wishes }),
             MADV_POPULATE_READ if part.protection & PROT_READ != 0 => {
-                locking::populate(&Region { protection: PROT_READ, ..part.clone() })?;
+                populator.populate(&Region { protection: PROT_READ, ..part.clone() })?;
             }
-            MADV_POPULATE_WRITE if part.is_writable() => locking::populate(&Region { shared: false, ..part.clone() })?,
+            MADV_POPULATE_WRITE if part.is_writable() => {
+                populator.populate(&Region { shared: false, ..part.clone() })?
+            }
             MADV_WILLNEED => part.file.iter().for_each(|file| vfs::read_mapped_ahead(file, &part.offsets())),
             MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_MERGEABLE | MADV_UNMERGEABLE | MADV_HUGEPAGE
             | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT => {}

@@ -8,7 +8,7 @@
 //! list and the faults since give a bound, which will do while it is near. A figure that is only shown can go by the host's total instead.
 
 use super::protection::{Access, allow_only};
-use super::{AddressSpace, Backing, Region, file_pages::HostCounts, window::SharedMemory};
+use super::{AddressSpace, Backing, Region, file_pages::HostCounts, overshoot::excused_bytes, window::SharedMemory};
 use crate::{prelude::*, user::Sink};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_READ, PROT_WRITE};
@@ -462,14 +462,19 @@ impl AddressSpace {
             self.census.gained.set(gained.map(|it| Gained { has_loads: true, ..it }).filter(|_| !self.is_entered()));
         }
         let used_in = |region: &Region| {
-            let (used, range) = (self.census.used.borrow(), region.start..region.end);
-            let blocks: RangeSet<_> = used.overlapping(&range).map(|run| common(&blocks_around(run), &range)).collect();
+            let blocks = self.used_blocks_of(region);
             Some(shared(region)?.bytes_in(region.offsets()).min(blocks.iter().map(|run| run.len() as u64).sum()))
         };
         regions.iter().filter_map(used_in).sum::<u64>() + self.uncopied_bytes_in(&(0..GUEST_END)) as u64
     }
 
-    fn list_shared(&self) {
+    /// The blocks of a region of shared memory in which it has been seen to use a page.
+    pub(super) fn used_blocks_of(&self, region: &Region) -> RangeSet<usize> {
+        let range = region.start..region.end;
+        self.census.used.borrow().overlapping(&range).map(|run| common(&blocks_around(run), &range)).collect()
+    }
+
+    pub(super) fn list_shared(&self) {
         self.census.forget_count_if_copied();
         let shared = self.regions_where(|it| matches!(it.backing, Backing::Shared(_)));
         for part in shared.iter().filter_map(|it| parts_to_list(it.start..it.end)).flatten() {
@@ -493,7 +498,8 @@ impl AddressSpace {
     }
 }
 
-/// What some spaces hold together: each private page once, and all the shared memory that any of them maps a part of.
+/// What some spaces hold together: each private page once, and all the shared memory that any of them maps a part of,
+/// less any [overshoot](super::overshoot).
 pub fn held_bytes(spaces: impl Iterator<Item = Rc<AddressSpace>>, precision: Precision) -> u64 {
     let spaces: BTreeMap<_, _> = spaces.map(|space| (Rc::as_ptr(&space), space)).collect();
     let (mut runs, mut shared) = (Vec::new(), BTreeMap::new());
@@ -516,5 +522,7 @@ pub fn held_bytes(spaces: impl Iterator<Item = Rc<AddressSpace>>, precision: Pre
     }
     let names: RangeSet<_> = runs.into_iter().map(|(era, run)| (era, run.start)..(era, run.end)).collect();
     bytes += names.iter().map(|run| run.end.1 - run.start.1).sum::<usize>();
-    bytes as u64 + shared.values().map(|memory| SharedMemory::bytes(memory)).sum::<u64>()
+    let has_overshoot = shared.values().any(|memory| memory.overshoot_bytes.get() > 0);
+    let excused_bytes = if has_overshoot { excused_bytes(&Vec::from_iter(spaces.into_values())) } else { 0 };
+    bytes as u64 + shared.values().map(|memory| SharedMemory::bytes(memory)).sum::<u64>() - excused_bytes
 }

@@ -27,12 +27,9 @@ impl AddressSpace {
 
     /// Brings a range's pages in. As on Linux, one that cannot be had is no error.
     pub(super) fn fill(&self, range: &Range<usize>) {
-        // By twice its memory the member has run out, and the host needs no more proof.
-        let mut room = 2 * crate::machine::boot().memory_bytes as usize;
+        let mut populator = Populator::new();
         for region in self.within(range).iter().filter(|region| region.protection != PROT_NONE) {
-            let part = region.clipped(&(region.start..region.start.saturating_add(room)));
-            room -= if region.is_writable() { part.bytes() } else { 0 };
-            let _ = populate(&part);
+            let _ = populator.populate(region);
         }
     }
 
@@ -71,21 +68,35 @@ fn mlock2(thread: &Thread, address: usize, len: usize, flags: u32) -> Result<()>
     let regions = space.covering(&range)?;
     space.mark(regions.clone(), true);
     if flags & MLOCK_ONFAULT == 0 {
-        regions.iter().try_for_each(|it| populate(it).or(Err(Errno::ENOMEM)))
+        let mut populator = Populator::new();
+        regions.iter().try_for_each(|it| populator.populate(it).or(Err(Errno::ENOMEM)))
     } else {
         Ok(())
     }
 }
 
-/// Brings a region's pages in, so that they are resident and count as the process's memory.
-pub(super) fn populate(region: &Region) -> Result<()> {
-    let space = AddressSpace::current();
-    space.fetch(&(region.start..region.end)).or(Err(Errno::EFAULT))?;
-    space.within(&(region.start..region.end)).iter().for_each(|part| space.note_loads(part));
-    (region.start..region.end).step_by(PAGE).map(Addr::new).try_for_each(|byte| {
-        let value = byte.read()?;
-        if region.is_writable() && !region.shared { byte.write(&value) } else { Ok(()) }
-    })
+/// Brings pages in for one call. By twice its memory the member has run out, and the host needs no more proof.
+pub(super) struct Populator {
+    room_bytes: usize,
+}
+
+impl Populator {
+    pub fn new() -> Self {
+        Self { room_bytes: 2 * crate::machine::boot().memory_bytes as usize }
+    }
+
+    /// Makes a region's pages resident, so that they count as the process's memory.
+    pub fn populate(&mut self, region: &Region) -> Result<()> {
+        let region = region.clipped(&(region.start..region.start.saturating_add(self.room_bytes)));
+        self.room_bytes -= if region.is_writable() { region.bytes() } else { 0 };
+        let space = AddressSpace::current();
+        space.fetch(&(region.start..region.end)).or(Err(Errno::EFAULT))?;
+        space.within(&(region.start..region.end)).iter().for_each(|part| space.note_loads(part));
+        (region.start..region.end).step_by(PAGE).map(Addr::new).try_for_each(|byte| {
+            let value = byte.read()?;
+            if region.is_writable() && !region.shared { byte.write(&value) } else { Ok(()) }
+        })
+    }
 }
 
 fn munlock(_: &Thread, address: usize, len: usize) -> Result<()> {

@@ -14,6 +14,7 @@ mod generated;
 mod layers;
 mod limits;
 mod locking;
+mod overshoot;
 pub mod patch;
 mod peak;
 mod protection;
@@ -42,6 +43,7 @@ pub use fault::{
 };
 pub use generated::close_opened_code;
 pub use limits::{commit_limit_bytes, committed_bytes, is_past_all_memory};
+pub use overshoot::excuse_overshoot;
 pub use peak::Peak;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};

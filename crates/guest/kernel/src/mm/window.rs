@@ -42,11 +42,13 @@ pub struct SharedMemory {
     pub(super) window: Window,
     /// The length of the first mapping. One that has grown since has nothing from there on.
     pub(super) size: u64,
+    /// The most that [does not count](super::overshoot) of it and the others that a victim wrote.
+    pub(super) overshoot_bytes: Cell<u64>,
 }
 
 impl SharedMemory {
     pub(super) fn new(size: u64) -> Result<Rc<Self>> {
-        Ok(Rc::new(Self { window: Window::new()?, size }))
+        Ok(Rc::new(Self { window: Window::new()?, size, overshoot_bytes: Cell::new(0) }))
     }
 
     /// What it holds. As on Linux, that includes pages which are no longer mapped.

@@ -41,9 +41,11 @@ pub fn total_bytes(processes: &[Rc<Process>], precision: Precision) -> u64 {
     mm::held_bytes(processes.iter().filter_map(|process| process.space()), precision)
 }
 
-/// What counts against the member's `memory`. This leaves no trace.
+/// What counts against the member's `memory`. A process that is dying has as good as given its own back. This leaves no trace.
 pub fn member_bytes(precision: Precision) -> u64 {
-    total_bytes(&all(), precision) + system::buffered_bytes() as u64 + kernel_excess_bytes()
+    let mut living = all();
+    living.retain(|process| process.is_alive());
+    total_bytes(&living, precision) + system::buffered_bytes() as u64 + kernel_excess_bytes()
 }
 
 /// What programs have made the kernel hold beyond what it may have for nothing. Each 4 KiB of a cap allows an inode, which

@@ -85,5 +85,6 @@ pub fn kill_largest() {
             memory_bytes >> 20,
         ));
         cgroup::root().kill_for_memory(&victim);
+        cgroup::root().excuse_overshoot(&victim);
     }
 }
