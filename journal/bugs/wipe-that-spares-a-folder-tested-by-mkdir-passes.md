@@ -1,7 +1,10 @@
-# A wipe that spares a folder that `mkdir` tests passes
+# A wipe that spared a folder that `mkdir` tested passed
 
 - **Found by:** The tester of the latest fixes to verdicts, a model.
-- **How it showed:** A `wipe` counts as having acted though its service then finds, by `mkdir` alone, a folder that it had made on a shared volume.
-- **Cause:** c897a052 owes such a wipe only if the service looks up what was spared, and `EEXIST` is no lookup. 8801d050 said `incomplete`, as it did of sound runs.
-- **Fix:** None: it is open, and has had no attempt.
-- **Test:** Its script, in `reproducers/open`.
+- **How it showed:** A `wipe` counted as having acted though its service then found, by `mkdir` alone, a folder that it had made on a shared volume.
+- **Cause:** `EEXIST` counted only at the member's next lookup, so that `mkdir -p` could show that it did not care. A program might make none, and a `chdir` into the folder passed for `mkdir -p`.
+- **Fix:** The `wipe` is owed from the `EEXIST` on. Only what `mkdir -p` does next takes that back: it asks for the status of the folder, or enters it and makes a name there.
+- **Test:** `a_wipe_is_owed_if_mkdir_meets_a_spared_folder_and_nobody_asks_what_that_is`.
+- **Cost:** A verdict that comes between those two calls is `incomplete`.
+- **What failed, or was rejected:** To owe every `EEXIST` would take the pass from `mkdir -p /shared/logs`. To let the `mkdir` succeed would give a test that restores a backup a wrong answer. Neither was built.
+- **Not covered:** A program that goes by `EEXIST` and then does just what `mkdir -p` does makes the same calls, and passes.

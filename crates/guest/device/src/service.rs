@@ -148,6 +148,8 @@ pub enum Doubt {
     Success,
     /// A freeze holds the member's command in its skew, and it has never run.
     Unbegun,
+    /// A program could not make a folder that a `wipe` has spared, and has yet to show that it does not care.
+    Clash,
 }
 
 /// What the names of test commands begin with.

@@ -28,7 +28,9 @@ impl Last {
     }
 
     fn require_vacant(&self, for_directory: bool) -> Result<()> {
-        if !self.is_plain() || self.find()?.inspect(|it| super::shared::wiping::note_clash(it.inode())).is_some() {
+        let taken = self.is_plain().then(|| self.find()).ok_or(Errno::EEXIST)??;
+        super::shared::wiping::note_making(self.folder.inode(), taken.as_ref().map(|it| &**it.inode()));
+        if taken.is_some() {
             return Err(Errno::EEXIST);
         }
         if self.slash && !for_directory { Err(Errno::ENOENT) } else { self.folder.require_changeable() }

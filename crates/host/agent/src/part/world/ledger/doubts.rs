@@ -26,14 +26,16 @@ impl World {
     pub(super) fn debts_of_doubts(&self) -> impl Iterator<Item = Claim> {
         self.ledger.doubts.iter().filter_map(|(&(member, doubt), &[since_ns, until_ns])| {
             let name = self.plan.names.get(usize::from(member))?;
+            let done_ns = [since_ns, if until_ns == NEVER { u64::MAX } else { until_ns.checked_sub(1)? }];
             let why = match doubt {
+                Doubt::Clash => return self.debt_of_wipe(member).map(|debt| Claim { done_ns, ..debt }),
                 Doubt::MappedAssertions => format!(
                     "what {name} stored in a mapped file of assertions was not checked: \
                     write to that file, or keep it under 16 MiB and unmap it before the verdict"
                 ),
                 Doubt::Success => format!(
-                    "{name} exited with 0 after a fault's signal had told it to end, so its test may not have finished: \
-                    signal a process of another name, or use USR1 to tell it to finish"
+                    "{name} exited with 0 after a fault's signal had told it or its child to end, so its test may not have finished: \
+                    signal a process of another name, use USR1 to tell it to finish, or let it outlive that child by a second"
                 ),
                 Doubt::Unbegun => {
                     format!("the verdict came before {name} had started, since a freeze held it: thaw it sooner")
@@ -43,9 +45,8 @@ impl World {
                     of its own: if the signal is to end it, use TERM, or give the member `may_crash = true`"
                 ),
             };
-            let last_ns = if until_ns == NEVER { u64::MAX } else { until_ns.checked_sub(1)? };
             let is_by_draw = doubt == Doubt::Unbegun && self.life(member).has_met_draw();
-            Some(Claim { done_ns: [since_ns, last_ns], ..debt(cause_of(is_by_draw, Cause::Unchecked), why) })
+            Some(Claim { done_ns, ..debt(cause_of(is_by_draw, Cause::Unchecked), why) })
         })
     }
 

@@ -234,6 +234,13 @@ impl World {
         }
     }
 
+    /// What a member would owe if it had found what its `wipe` spared.
+    pub(super) fn debt_of_wipe(&self, member: u16) -> Option<Claim> {
+        let mut entry = self.ledger.wipes.get(&member)?.clone();
+        entry.spare("what was written to");
+        self.debt_of(&entry)
+    }
+
     pub fn hear_delay(&mut self, slot: usize, delay: Delay) {
         let (member, of_format) = (&self.members[slot], self.waiver_of_format());
         if let Some(entry) = self.ledger.open_entry(member.record.index).filter(|it| it.ended_ns.is_some()) {
