@@ -17,3 +17,5 @@ Another model built the rule for `HUP` for these signals too, with Kubernetes's 
 | the same with a timer each second; a handler that takes 60 s | pass |
 
 It would have turned the script green, left the bug within 30 s, and taken the pass from three of five sound programs. It was reverted.
+
+[The rule for a code that a shell drops](driver-that-dies-of-a-term-under-wait-passes.md) does not reach this bug. There a check after the death is evidence, and here nothing follows the exit.

@@ -1,9 +1,9 @@
 #!/bin/bash
-# Known issue: A verdict member that runs `writer | tee log; check` is `incomplete` if a `signal` fault kills the writer, though the check passes.
+# Known issue: A verdict member that runs `writer | tee log; check` is `incomplete` if a `signal` fault kills the writer, and the check passes within a second and makes no assertion.
 # CONTROL=1 leaves the trigger out. Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 command -v "$LOCKSTEP_BIN" > /dev/null || { echo "it needs LOCKSTEP_BIN"; exit 2; }
-unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; bad=0
+unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2
 trap 'cd /; chmod -R u+w "$work"; rm -rf "$work"' EXIT
 export XDG_CACHE_HOME="$work/cache" XDG_STATE_HOME="$work/state"
 cannot() { echo "it could not run: $*"; exit 2; }
@@ -15,7 +15,6 @@ cat > t.sh <<END
 python3 -uc 'import time
 for i in range(999): open("/db", "a").write(f"{i}\n"); print(i); time.sleep(1)' $to /acks
 cmp /db /acks || exit 1
-echo '{"antithesis_assert": {"assert_type": "always", "message": "no loss", "hit": true, "must_hit": true, "condition": true}}' > /run/lockstep/assertions
 END
 cat > e.toml <<'END'
 fault = [{ at = "5500ms", signal = { member = "m", process = "python3", signal = "KILL" } }]

@@ -184,6 +184,33 @@ fn a_script_may_leave_its_loop_for_a_hang_up_and_then_drain() {
 }
 
 #[test]
+fn a_success_after_a_death_whose_code_a_shell_may_drop_needs_a_check_between() {
+    let assertion = |hit: bool| {
+        let fields = r#""assert_type": "always", "message": "m", "must_hit": true, "condition": true"#;
+        format!(r#"echo '{{"antithesis_assert": {{{fields}, "hit": {hit}}}}}' > /run/lockstep/assertions"#)
+    };
+    let (scratch, driver) = (Scratch::new(), "tail -f /dev/null");
+    for (script, outcome) in [
+        (format!("{driver} & {driver} & wait"), "incomplete"),
+        (format!("timeout 99 {driver} & wait; echo done"), "incomplete"),
+        (format!("env --default-signal {driver} & wait"), "incomplete"),
+        (format!("({driver}; echo done) & wait"), "incomplete"),
+        (format!("{driver} | cat; /bin/true"), "incomplete"),
+        (format!("{driver} | cat; {}", assertion(false)), "incomplete"),
+        (format!("{driver} | cat; {}", assertion(true)), "pass"),
+        (format!("{driver} & wait; {}", assertion(true)), "pass"),
+        (format!("{driver} & wait; /bin/true"), "pass"),
+        (format!("{driver} & sleep 5.5; exit"), "pass"),
+        (format!("{driver} & exec sleep 5.5"), "pass"),
+        (format!("{driver}; [ $? = 143 ]"), "pass"),
+    ] {
+        let episode = verdict_member("m", &["sh", "-c", &script]) + &faults(&[(5, &signal("m", "tail", "TERM"))]);
+        scratch.run(&episode, &["--computing", "free"]);
+        assert_eq!(scratch.report("episode")["outcome"], outcome, "{script}");
+    }
+}
+
+#[test]
 fn a_success_that_a_faults_signal_asked_for_is_no_verdict() {
     let (scratch, yielding) = (Scratch::new(), "bash -c 'trap \"exit 0\" TERM; sleep 99 & wait; false'");
     for (script, outcome) in [

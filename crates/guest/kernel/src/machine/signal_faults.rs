@@ -24,6 +24,7 @@ const PROMPT_NS: u64 = 2_000_000_000;
 pub(super) const ASKING_FOR_AN_END: [u32; 4] = [SIGTERM, SIGINT, SIGQUIT, SIGKILL];
 /// A code is passed on within this time.
 const PASSED_ON_NS: u64 = 1_000_000_000;
+const SHELLS: [&str; 7] = ["sh", "ash", "bash", "dash", "ksh", "zsh", "busybox"];
 
 /// A signal that a fault sent to one of the command's processes.
 struct Hit {
@@ -61,13 +62,36 @@ struct End {
     /// Those that may pass the code on, and what is left of the time for that.
     ancestors: Vec<Weak<Process>>,
     left_ns: u64,
+    /// If its code is 0 only because a shell may have dropped the real one.
+    dropped: Option<Dropped>,
+}
+
+/// Where a process ran whose code a shell may drop. A success after its end is no doubt if a check has come between.
+#[derive(Clone, Copy, PartialEq)]
+enum Dropped {
+    /// Only an assertion counts as one, since the end of a filter or of a program that tidies up tells nothing.
+    InPipeline,
+    /// So does any other program that the shell runs to its end.
+    InBackground,
 }
 
 impl End {
     fn new(process: &Process, code: i32, is_doubtful: bool) -> Self {
         let ancestors = core::iter::successors(process.parent(), |child| child.parent());
         let ancestors = ancestors.map(|ancestor| Rc::downgrade(&ancestor)).collect();
-        Self { code, launch: process.launch.id(), at_ns: clock::now(), is_doubtful, ancestors, left_ns: PASSED_ON_NS }
+        Self {
+            code,
+            launch: process.launch.id(),
+            at_ns: clock::now(),
+            is_doubtful,
+            ancestors,
+            left_ns: PASSED_ON_NS,
+            dropped: None,
+        }
+    }
+
+    fn descends_from(&self, process: &Process) -> bool {
+        self.ancestors.iter().any(|it| core::ptr::eq(it.as_ptr(), process))
     }
 }
 
@@ -214,6 +238,7 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     note_going_on(process);
     super::jobs::note_end(process);
     let code = status.shell_code();
+    note_background_end(process, status, fatal);
     if code == 0
         && HITS.borrow().iter().any(|hit| core::ptr::eq(hit.process.as_ptr(), process) && hit.asks_for_an_end())
     {
@@ -242,8 +267,39 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     if is_by_fault {
         ends.push(End::new(process, code, is_doubtful));
         let is_filtered = HITS.borrow().iter().find(is_its_hit).is_some_and(|hit| hit.is_filtered);
-        ends.extend(is_filtered.then(|| End::new(process, 0, false)));
+        ends.extend(is_filtered.then(|| End { dropped: Some(Dropped::InPipeline), ..End::new(process, 0, false) }));
     }
+}
+
+/// A bare `wait` gives 0 however the shell's jobs have ended.
+fn note_background_end(process: &Process, status: Status, fatal: Option<Sender>) {
+    let Some(parent) = process.parent().filter(|_| have_hit()) else { return };
+    let (code, ends) = (status.shell_code(), &mut *ENDS.borrow_mut());
+    let has_exited = matches!(status, Status::Exited(_));
+    let is_for = |hit: &Hit| match fatal {
+        Some(Sender::Outside) => 128 + hit.signal as i32 == code,
+        Some(Sender::Itself) => 128 + hit.signal as i32 == code && hit.left_ns > 0,
+        _ => has_exited && hit.asks_for_an_end(),
+    };
+    let is_by_fault = HITS.borrow().iter().any(|hit| core::ptr::eq(hit.process.as_ptr(), process) && is_for(hit))
+        || ends.iter().any(|end| code != 0 && end.code == code && end.left_ns > 0 && end.descends_from(process));
+    let is_over = |end: &End| end.left_ns == 0 || end.descends_from(&parent) && !end.descends_from(process);
+    if !is_by_fault && has_exited {
+        ends.retain(|end| end.dropped != Some(Dropped::InBackground) || !is_over(end));
+    } else if is_by_fault
+        && process.signals.seems_in_background()
+        && SHELLS.iter().any(|name| parent.is_named(name.as_bytes()))
+    {
+        ends.push(End { dropped: Some(Dropped::InBackground), ..End::new(process, 0, false) });
+    }
+}
+
+/// Sees what each process writes as assertions. One that is only declared has not been hit.
+pub(super) fn note_assertions(process: &Process, text: &[u8]) {
+    let is_hit =
+        || [&b"\"hit\":true"[..], b"\"hit\": true"].iter().any(|it| text.windows(it.len()).any(|part| part == *it));
+    ENDS.borrow_mut()
+        .retain(|end| end.dropped.is_none() || end.launch != process.launch.id() || end.left_ns > 0 && !is_hit());
 }
 
 /// Whether a launched command, which has just exited with 0, may have done so because a fault asked for an end.
