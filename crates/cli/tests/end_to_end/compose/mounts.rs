@@ -198,3 +198,14 @@ fn a_mounted_folder_hides_none_of_the_files_that_a_container_is_given() {
         .passes_anywhere("c.yaml");
     all.iter().for_each(|(name, _)| assert_eq!(scratch.stdout("c", name).trim(), *name));
 }
+
+#[test]
+fn a_file_that_another_service_mounts_alone_is_a_plain_file_of_its_folder() {
+    let scratch = Scratch::new();
+    let script = "echo new > /x; cat /srv/d/x; stat -c %h /srv/d/conf; stat -c %d /srv/d /srv/d/conf | uniq | wc -l";
+    let a = service(script, json!({"volumes": ["./d:/srv/d", "./d/x:/x"]}));
+    let b = service("true", json!({"volumes": ["./d/conf:/conf:ro"]}));
+    scratch.write("d/conf", "").write("d/x", "old\n").compose(json!({"services": {"a": a, "b": b}}));
+    scratch.passes_anywhere("c.yaml");
+    assert_eq!(scratch.stdout("c", "a"), "new\n1\n1\n");
+}

@@ -26,7 +26,7 @@ pub use disk::make_disk_read_only;
 pub use proc::machine_files::free_memory_bytes;
 pub use proc::{has_core_pattern, memory_of, place_of_namespace, process_of_folder, reboots_at_panic};
 pub use tmp::open_memory_file;
-pub use volumes::{missing_volume, mount_volumes, show_volumes};
+pub use volumes::{may_go_stale, missing_volume, mount_volumes, show_volumes};
 
 use crate::vfs::FileSystem;
 

@@ -100,10 +100,17 @@ pub fn missing_volume(path: &str) -> Option<String> {
 /// Mounts those that are not there. It waits for the members that it shares volumes with.
 ///
 /// A dependency may yet make a part of a shared volume or point a link elsewhere, so before the start such a mount is
-/// put off, with those in it. It says whether any was.
+/// put off, with those in it. It says whether any was. As in Docker, each start mounts what has a part's name by then.
 pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
     let (boot, mut put_off) = (machine::boot(), Vec::<String>::new());
-    for (nth, wanted) in boot.service.mounts.iter().enumerate().filter(|(nth, _)| mounted(*nth).is_none()) {
+    for (nth, wanted) in boot.service.mounts.iter().enumerate() {
+        let failure = |error| format!("cannot mount {}: {error:?}", wanted.path);
+        if let Some(old) = mounted(nth) {
+            if !has_started || !may_go_stale(wanted) || !is_replaced(wanted, &old).map_err(failure)? {
+                continue;
+            }
+            old.dissolve();
+        }
         let is_unready = |it: service::Sharing| vfs::shared::has_plain_part(it.volume, &wanted.subpath) == Ok(false);
         if put_off.iter().any(|outer| wanted.path.starts_with(outer))
             || !has_started && wanted.shared.is_some_and(is_unready)
@@ -111,7 +118,7 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
             put_off.push(format!("{}/", wanted.path));
             continue;
         }
-        let mount = mount(wanted).map_err(|error| format!("cannot mount {}: {error:?}", wanted.path))?;
+        let mount = mount(wanted).map_err(failure)?;
         MOUNTED.borrow_mut().insert(nth, Rc::downgrade(&mount));
     }
     if boot.service.read_only && put_off.is_empty() {
@@ -157,13 +164,33 @@ fn is_own(wanted: &service::Mount) -> bool {
     wanted.folder.is_some() && wanted.shared.is_none()
 }
 
+/// What is to be mounted, unless that is a tmpfs.
+fn source(wanted: &service::Mount) -> Option<Result<Rc<Dentry>>> {
+    let folder = wanted.folder.as_ref()?;
+    Some(match wanted.shared {
+        None => find_stored(&format!("{folder}/{}", wanted.subpath)),
+        Some(sharing) => vfs::shared::open(sharing.volume, &wanted.subpath),
+    })
+}
+
+/// Whether a program may replace what is mounted, or another member remove the place of a mount in it.
+pub fn may_go_stale(wanted: &service::Mount) -> bool {
+    let is_inner = |it: &service::Mount| it.path.starts_with(&format!("{}/", wanted.path));
+    !wanted.subpath.is_empty() || wanted.shared.is_some() && machine::boot().service.mounts.iter().any(is_inner)
+}
+
+/// Whether its name now leads elsewhere. This brings a shared volume up to date.
+fn is_replaced(wanted: &service::Mount, old: &Mount) -> Result<bool> {
+    match source(wanted) {
+        Some(Ok(new)) => Ok(!new.inode().is(old.root.inode())),
+        Some(Err(error)) if !is_own(wanted) => Err(error),
+        _ => Ok(false),
+    }
+}
+
 fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
     let bits = MS_NOATIME | if wanted.read_only || !machine::is_on() && !is_own(wanted) { MS_RDONLY } else { 0 };
-    let mount = match (&wanted.folder, wanted.shared) {
-        (None, _) => tmpfs(wanted, bits)?,
-        (Some(folder), None) => Mount::part(find_stored(&format!("{folder}/{}", wanted.subpath))?, bits),
-        (_, Some(sharing)) => Mount::part(vfs::shared::open(sharing.volume, &wanted.subpath)?, bits),
-    };
+    let mount = source(wanted).map_or_else(|| tmpfs(wanted, bits), |source| Ok(Mount::part(source?, bits)))?;
     let mode = if mount.root.inode().is_directory() { S_IFDIR | 0o755 } else { S_IFREG | 0o644 };
     let kept = KEPT_FILES.map(|path| Some((path, find_as_kernel(path.as_bytes()).ok()?)));
     initial_namespace().stack(&mount, make(&root(), wanted.path.as_bytes(), mode, DANGLING_LINKS)?)?;

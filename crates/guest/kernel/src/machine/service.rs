@@ -67,7 +67,7 @@ pub(super) fn prepare_start() {
         fs::renew_for_container();
         crate::cgroup::renew_for_container();
         mount_volumes();
-    } else if LACKS_MOUNTS.get() {
+    } else if LACKS_MOUNTS.get() || !is_mounting() && power::boot().service.mounts.iter().any(fs::may_go_stale) {
         mount_volumes();
     }
 }
