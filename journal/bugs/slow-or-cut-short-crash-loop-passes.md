@@ -28,4 +28,4 @@ Not taken, by argument:
 
 **Test.** `compose::ledger::a_crash_loop_fails_however_slow_it_is_and_whatever_cuts_it_short`.
 
-**Cost.** A run whose service had an error in the minute before the verdict lasts up to three minutes of cluster time longer, and a failure in that time counts. A loop that shows only one error in the whole run still passes.
+**Cost.** A run whose service had an error in the minute before the verdict lasts up to three minutes of cluster time longer, and [some failures in that time](run-past-its-verdict-fails-a-sound-system.md) count. A loop that shows only one error in the whole run still passes.

@@ -467,6 +467,59 @@ fn a_wipe_is_owed_only_if_its_member_finds_again_what_it_had_shared() {
 }
 
 #[test]
+fn a_wipe_is_owed_if_mkdir_meets_a_spared_folder_and_nobody_asks_what_that_is() {
+    let db = service("touch /own; exec /db", json!({"volumes": ["v:/v"]}));
+    let scratch = project(json!({"db": db, "backup": setting_up("sleep 1d", json!({"volumes": ["v:/v:ro"]}))}), &[]);
+    for (then, outcome, words) in [
+        ("", "incomplete", "what was written to a shared volume"),
+        (r#"chdir("/v/d");"#, "incomplete", "what was written to a shared volume"),
+        (r#"chdir("/v/d"); mkdir("e", 0700); stat("e", &status);"#, "pass", ""),
+    ] {
+        let main = format!(r#"int main() {{ struct stat status; mkdir("/v/d", 0700); {then} pause(); }}"#);
+        scratch.write("db.c", format!("#include <sys/stat.h>\n#include <unistd.h>\n{main}"));
+        scratch.shell("cc -static -o images/box/db db.c");
+        scratch.ends(&after_5s("wipe = 'db'"), outcome, words);
+    }
+}
+
+#[test]
+fn a_run_that_goes_on_for_a_recovery_judges_no_other_exit() {
+    let again = json!({"restart": "on-failure:3"});
+    let app = |then: &str| service(&format!("mkdir /once && exit 1; {then}"), again.clone());
+    let tests = service("echo ran; sleep 10", json!({"restart": "always"}));
+    let (worker, looping) =
+        (service("sleep 15; false", json!({})), service("mkdir /once; sleep 15; false", json!({"restart": "always"})));
+    let keys = "fork_at = '0s'\nservice.tests.verdict = true";
+    let scratch = project(json!({"app": app("sleep 1d"), "tests": tests, "worker": worker, "looping": looping}), &[]);
+    assert_eq!(scratch.ends(keys, "pass", "").stdout("e", "tests"), "ran\n");
+    project(json!({"app": app("sleep 15; false"), "tests": tests, "worker": worker}), &[]).ends(
+        keys,
+        "fail",
+        "app exited with 1",
+    );
+}
+
+#[test]
+fn each_start_mounts_what_a_path_leads_to_by_then() {
+    let change = "cd /d; sleep 1; sed -i s/old/new/ file; mv dir gone; mkdir dir; echo new > dir/file; rm /v/*";
+    let job = service(change, json!({"volumes": ["./d:/d", "v:/v"]}));
+    let after_job = json!({"job": {"condition": "service_completed_successfully"}});
+    let parts = json!({"volumes": ["./d/file:/file", "./d/dir:/dir", "./own:/dir/own"], "depends_on": after_job});
+    let whole = json!({"volumes": ["v:/v", "./own:/v/own"], "depends_on": after_job, "read_only": true});
+    let again = service("cat /file; sleep 9", json!({"volumes": ["./d/file:/file"], "restart": "always"}));
+    let (parts, whole) = (service("cat /file /dir/file /dir/own", parts), setting_up("cat /v/own", whole));
+    let scratch = project(json!({"job": job, "parts": parts, "whole": whole, "again": again}), &[]);
+    scratch.write("d/file", "old\n").write("d/dir/file", "old\n").write("own", "own\n");
+    for fault in ["", "fault = [{at = '2s', restart = 'again'}]"] {
+        scratch.ends(&format!("duration = '9s'\n{fault}"), "pass", "");
+        assert_eq!(
+            ["parts", "whole", "again"].map(|it| scratch.stdout("e", it)),
+            ["new\nnew\nown\n", "own\n", "old\nnew\n"]
+        );
+    }
+}
+
+#[test]
 fn no_policy_starts_a_service_in_its_shutdown() {
     let script = "echo up; (trap 'sleep 5; exit' TERM; sleep 1d & wait) & trap 'exit 1' TERM; wait";
     let services = json!({"db": setting_up(script, json!({"restart": "always"})), "w": service("sleep 1d", json!({}))});

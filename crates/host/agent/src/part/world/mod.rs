@@ -177,7 +177,7 @@ impl World {
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
             StopReason::News { member, restarts, ref news } => self.hear_news(member, restarts, news, now_ns),
             StopReason::Relay { member, volume, ref bytes } => self.relay(member, volume, bytes, now_ns),
-            StopReason::Failed(ref failure) => self.findings.failed(failure),
+            StopReason::Failed(ref failure) => self.hear_failure(failure),
             StopReason::CutOff(cause, ref reason) => {
                 _ = self.findings.cut_off.get_or_insert_with(|| (cause, reason.clone()))
             }

@@ -106,10 +106,6 @@ impl Findings {
         StopReason::Succeeded { member, restarts, at_ns }
     }
 
-    pub fn failed(&mut self, failure: &Failure) {
-        keep_earliest(&mut self.failure, failure);
-    }
-
     /// Returns whether the other parts must hear of it.
     pub fn failed_here(&mut self, failure: &Failure) -> bool {
         if failure.cause != Cause::Assertion {
@@ -128,6 +124,15 @@ fn keep_earliest(known: &mut Option<Failure>, failure: &Failure) -> bool {
 }
 
 impl World {
+    /// All parts hear of it at one stop. Its own may not have known of the verdict yet.
+    pub(super) fn hear_failure(&mut self, failure: &Failure) {
+        if self.comes_too_late(failure) {
+            self.findings.own_failure.take_if(|own| own == failure);
+        } else {
+            keep_earliest(&mut self.findings.failure, failure);
+        }
+    }
+
     fn may_restart(&self, index: u16) -> bool {
         let (episode, life) = (&self.plan.episode, self.life(index));
         // Until the fork, any branch may still restart it.

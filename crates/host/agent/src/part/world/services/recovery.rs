@@ -1,11 +1,15 @@
 //! A restart policy excuses a service's error only if the service then recovers.
 
 use super::{
-    super::life::{Author, Machine},
+    super::{
+        life::{Author, Machine},
+        verdict::Failure,
+    },
     World,
 };
 use lockstep_device::NEVER;
 use lockstep_episode::Action;
+use lockstep_record::Cause;
 use serde::{Deserialize, Serialize};
 
 /// A service's exits with errors.
@@ -42,6 +46,9 @@ impl World {
 
     /// A run of a service has ended in an error. One that has done so twice must outlast such runs, however slow its loop is.
     pub(super) fn note_error(&mut self, member: u16, code: i32, [start_ns, now_ns]: [u64; 2]) {
+        if self.services.is_past_verdict && self.services.states[usize::from(member)].errors.failing.is_none() {
+            return;
+        }
         let is_its_own = self.services.last_fault_ns <= start_ns && !self.is_disturbed();
         let (sound_ns, errors) =
             (self.plan.episode.recovery_ns(), &mut self.services.states[usize::from(member)].errors);
@@ -98,6 +105,22 @@ impl World {
     /// Whether a run goes on after its checks have passed.
     pub(in super::super) fn awaits_recovery(&self) -> bool {
         self.first_unrecovered().is_some() && self.plan.episode.upgraded_from.is_none()
+    }
+
+    /// A run that goes on for a recovery judges only the exits of services that have had errors. The end of the tests, or
+    /// the undoing of their faults, may well end others.
+    pub(in super::super) fn comes_too_late(&self, Failure { at_ns, member, cause, .. }: &Failure) -> bool {
+        self.services.is_past_verdict
+            && *cause == Cause::Exited
+            && self.services.states[usize::from(*member)].errors.needed_ns == 0
+            && self.verdict_ns().is_some_and(|verdict_ns| verdict_ns < *at_ns)
+    }
+
+    /// No policy runs the checks again once they have passed.
+    pub(super) fn is_retired(&self, member: u16) -> bool {
+        self.services.is_past_verdict
+            && self.plan.episode.members[usize::from(member)].verdict
+            && !self.life(member).is_running()
     }
 
     pub(super) fn go_past_verdict(&mut self) {

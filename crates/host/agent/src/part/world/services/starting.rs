@@ -184,6 +184,9 @@ impl World {
     pub(super) fn start_services(&mut self, now_ns: u64) {
         let plan = self.plan.clone();
         for (member, spec) in (0..).zip(&plan.episode.members) {
+            if self.is_retired(member) {
+                continue;
+            }
             let (life, state) = (&self.lives[usize::from(member)], &mut self.services.states[usize::from(member)]);
             let is_due = match life.command() {
                 Command::Held => self.await_dependencies(member),
@@ -233,7 +236,7 @@ impl World {
     /// Every part finds this failure at the same stop, so none has to be told.
     pub(super) fn fail_everywhere(&mut self, member: u16, at_ns: u64, reason: String) {
         let failure = Failure { at_ns, member, reason, cause: Cause::Exited };
-        self.findings.failed(&failure);
+        self.hear_failure(&failure);
         self.fail(failure);
     }
 }
