@@ -341,3 +341,11 @@ fn a_member_that_is_frozen_in_its_skew_has_not_started_until_it_is_let_go() {
         assert_eq!(scratch.report("episode")["reason"].to_string().contains("before s had started"), code == 1);
     }
 }
+
+#[test]
+fn a_started_cluster_too_owes_the_start_of_a_member_that_is_frozen_in_its_skew() {
+    let members = verdict_member("v", &["sleep", "9"]) + &member("t", &["true"]) + &member("s", &["sleep", "99"]);
+    let farm = Farm::up(1);
+    let id = farm.start(&format!("computing = 'free'\nfault = [{{at = '1us', freeze = 's'}}]\n{members}"), &[]);
+    assert!(farm.lockstep(&["wait", &id]).exits(1).stdout.contains("before s had started"));
+}

@@ -10,8 +10,7 @@ impl World {
         let is_harmless = matches!(doubt, Doubt::Exit(code) if spec.may_crash || self.will_restart(member, code.into()))
             && !spec.verdict
             && !self.has_tests_in(member);
-        let is_moot =
-            doubt == Doubt::Success && !spec.verdict || doubt == Doubt::Unbegun && (spec.verdict || self.plan.steered);
+        let is_moot = doubt == Doubt::Success && !spec.verdict || doubt == Doubt::Unbegun && spec.verdict;
         if is_harmless || is_moot || self.waiver_of_format().is_some() {
             return;
         }
@@ -24,7 +23,11 @@ impl World {
     }
 
     pub(super) fn debts_of_doubts(&self) -> impl Iterator<Item = Claim> {
-        self.ledger.doubts.iter().filter_map(|(&(member, doubt), &[since_ns, until_ns])| {
+        self.debts_of(|_| true)
+    }
+
+    fn debts_of(&self, counts: impl Fn(Doubt) -> bool) -> impl Iterator<Item = Claim> {
+        self.ledger.doubts.iter().filter(move |((_, doubt), _)| counts(*doubt)).filter_map(|(&(member, doubt), &[since_ns, until_ns])| {
             let name = self.plan.names.get(usize::from(member))?;
             let done_ns = [since_ns, if until_ns == NEVER { u64::MAX } else { until_ns.checked_sub(1)? }];
             let why = match doubt {
@@ -50,9 +53,9 @@ impl World {
         })
     }
 
-    /// The first that still holds, with its time.
+    /// The first that still holds, with its time. A start is owed only by the verdict.
     pub(in super::super) fn first_doubt(&self) -> Option<(u64, String)> {
-        self.debts_of_doubts()
+        self.debts_of(|doubt| doubt != Doubt::Unbegun)
             .filter(|debt| debt.done_ns[1] == u64::MAX)
             .map(|debt| (debt.done_ns[0], debt.reason))
             .min()
