@@ -234,3 +234,24 @@ fn a_restore_that_does_not_end_leaves_no_token_in_the_way_of_the_next() {
     farm.lockstep(RESTORE).ok();
     assert_eq!(farm.read("data/token"), farm.read("farm/token"));
 }
+
+#[test]
+fn a_restore_of_a_lost_store_finds_parts_that_have_changed_places() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agents) = (nodes.controller(0, DATA), ["a", "b"].map(|name| nodes.agent(name, 1)));
+    nodes.write("e.toml", "spread = 2\n[[member]]\nname = 'm'\ncount = 2\nverdict = true\ncommand = ['sleep', '100']");
+    let cluster = nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+    let (hosts, _spare) = (|| [0, 1].map(|member| nodes.host_of(&cluster, member)), nodes.agent("c", 1));
+    let [first, second] = hosts();
+    nodes.lockstep(BACK_UP).ok();
+    for host in ["a", "b", "c"] {
+        nodes.lockstep(&["drain", host, "--wait"]).ok();
+        nodes.lockstep(&["drain", host, "--undo"]).ok();
+    }
+    assert_eq!(hosts(), [&*second, &*first]);
+    kill(&mut controller);
+    nodes.shell("rm -r data");
+    nodes.lockstep(RESTORE).ok();
+    let _controller = nodes.controller(0, DATA);
+    assert_eq!(nodes.finish(&cluster)["outcome"], "pass");
+}

@@ -55,6 +55,13 @@ pub struct Standing {
     agents: Option<Vec<Agent>>,
 }
 
+impl Standing {
+    /// A copy is made on its source's present hosts.
+    pub fn of_copy(&self) -> Self {
+        Self { is_fenced: false, agents: self.agents.clone() }
+    }
+}
+
 fn is_core_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == CORE_EXTENSION)
 }

@@ -334,7 +334,8 @@ impl Node {
         let state = &mut *self.state.lock();
         for (stay, part) in stays.into_iter().zip(parts) {
             let (id, turn) = (stay.id, lineage.turn);
-            state.parts.insert(id, Held { is_copy: true, turn, ..Held::new(stay, lineage.clone()) });
+            let standing = state.parts.get(&source).map(|source| source.standing.of_copy()).unwrap_or_default();
+            state.parts.insert(id, Held { is_copy: true, turn, standing, ..Held::new(stay, lineage.clone()) });
             self.adopt(state, id, part);
         }
         Ok(())

@@ -126,6 +126,7 @@ impl<'a> Hosts<'a> {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
                         link.send(ToAgent::Abort(id));
                     }
+                    self.check_order(farm, id);
                     self.leader.part_changed(farm, &name, id, state);
                 }
             }

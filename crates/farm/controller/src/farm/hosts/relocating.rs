@@ -33,6 +33,7 @@ impl Leader {
         may_have_moved
     }
 
+    /// Only a part that is not where the farm has it is believed, so no answer changes a record that is right.
     async fn relocate(self: Arc<Self>, id: ClusterId, holder: String, placement: Placement) -> Result<()> {
         let located = self.farm().call_host(&holder, id, Step::Locate.into());
         let Answer::Spec(spec) = located.await? else { return Ok(()) };
@@ -44,7 +45,7 @@ impl Leader {
                 && !it.life.is_closing()
                 && it.moves.placement == placement
                 && it.moves.targets.is_empty();
-            is_as_it_was && it.hosts().iter().ne(spec.agents.iter().map(|agent| &agent.name))
+            is_as_it_was && it.hosts().get(usize::from(spec.part)) != Some(&holder)
         };
         if farm.clusters.get(&id).is_some_and(is_misplaced) && spec.agents.iter().all(has_joined) {
             farm.clusters.change_hosts(id, spec.agents.iter().map(|agent| agent.name.clone()));
@@ -61,6 +62,14 @@ impl Leader {
 }
 
 impl Hosts<'_> {
+    /// A cluster's parts may have changed places among the same hosts. Those are asked once all have come.
+    pub(super) fn check_order(self, farm: &Farm, id: ClusterId) {
+        let hosts = farm.clusters.get(&id).filter(|_| farm.may_have_moved(id)).map(Cluster::hosts).unwrap_or_default();
+        if hosts.len() > 1 && hosts.iter().all(|host| farm.link(host).is_ok()) {
+            hosts.iter().for_each(|host| _ = self.leader.look_for(farm, id, host));
+        }
+    }
+
     pub(super) fn age_unfound(self, farm: &mut Farm, tick: Duration) {
         farm.hearing_time += tick * u32::from(!farm.spares_callers);
         if farm.hearing_time >= LEASE {

@@ -353,3 +353,57 @@ async fn a_restored_farm_finds_a_cluster_that_has_moved_since_its_backup_and_fai
     };
     assert_eq!(stores.term(usize::MAX, work).await, Some([true, false]));
 }
+
+/// What a part says of its cluster's hosts.
+fn located(part: u16, hosts: &[&str]) -> Answer {
+    let (epoch_ns, until_ns, keeping, steered, prefix, own_seed, head, has_other_hosts) = <_>::default();
+    let (episode, agents) = (episode(PLAIN), hosts.iter().copied().map(FakeAgent::describe).collect());
+    let spec = LaunchSpec {
+        episode,
+        agents,
+        part,
+        epoch_ns,
+        until_ns,
+        keeping,
+        steered,
+        prefix,
+        own_seed,
+        head,
+        has_other_hosts,
+    };
+    Answer::Spec(spec.into())
+}
+
+#[tokio::test]
+async fn a_restored_farm_believes_only_a_part_that_is_out_of_its_place() {
+    let work = async |leader: &Arc<Leader>| {
+        let id = ClusterId(1);
+        let _idle = ["a", "b", "c"].map(|name| FakeAgent::join(leader, name));
+        add_spread(leader, ["a", "b"]);
+        leader.farm().is_restored = true;
+        leader.farm().clusters.modify(id, |cluster| cluster.inherited = true);
+        let mut b = FakeAgent::join_as(leader, FakeAgent::describe("b"), vec![(id, PartState::Paused)]).unwrap();
+        leader.farm().clusters.modify(id, |cluster| cluster.inherited = true);
+        leader.look_for(&leader.farm(), id, "b");
+        let calls = [b.next_call().await, b.next_call().await];
+        b.answer(&calls[0], Ok(located(1, &["c", "b"])));
+        tokio::task::yield_now().await;
+        assert_eq!(leader.farm().clusters[&id].hosts(), ["a", "b"]);
+        b.answer(&calls[1], Ok(located(0, &["b", "a"])));
+        until(|| leader.farm().clusters[&id].hosts() == ["b", "a"]).await;
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cluster_that_a_restored_farm_is_looking_for_has_no_status() {
+    let stores = Stores::new();
+    let id = placing(&stores, async |leader| start(leader, &mut FakeAgent::join(leader, "old"), 0).await).await;
+    let work = async |leader: &Arc<Leader>| {
+        leader.farm().is_restored = true;
+        let _old = FakeAgent::join(leader, "old");
+        tokio::time::pause();
+        crate::farm::Inspector::of(leader).status(id).await.map(|status| status.state).map_err(|error| error.kind)
+    };
+    assert_eq!(stores.term(usize::MAX, work).await, Some(Err(ErrorKind::Unavailable)));
+}
