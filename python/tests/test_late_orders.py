@@ -216,3 +216,23 @@ def test_a_wait_outlasts_a_proxys_time_outs(
     with lockstep_farm.start(episode) as cluster:
         assert cluster.wait().outcome == "pass"
     assert not errors
+
+
+def test_wait_resumes_a_cluster_whose_host_was_away_for_its_status(
+    lockstep_farm: Farm, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    (tmp_path / "e.toml").write_text("[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '100']")
+    with lockstep_farm.start(tmp_path / "e.toml", until=1) as cluster:
+        http = cluster._connection._http
+        send, paths = http.send, []
+
+        def cut(request: httpx.Request, *, stream: bool = False, **_: object) -> httpx.Response:
+            paths.append(last := request.url.path.rpartition("/")[2])
+            if last == cluster.id and "resume" not in paths:
+                assert request.headers["prefer"] == "wait=0"
+                return httpx.Response(409, json={"kind": "conflict", "message": "its host is lost"})
+            assert last != "wait" or "resume" in paths
+            return send(request, stream=stream)
+
+        monkeypatch.setattr(http, "send", cut)
+        assert cluster.wait().outcome == "pass"

@@ -226,7 +226,7 @@ class Cluster:
     def _status_within_reach(self) -> Status | None:
         """A cluster has none while its only host is lost, and may come back."""
         try:
-            return self._status()
+            return Status.model_validate(self._connection.glance(self._path))
         except LockstepError as error:
             if error.kind != "conflict":
                 raise

@@ -185,6 +185,10 @@ class Connection:
             self.call("GET", path.rpartition("/")[0])
         return self._call(method, path, body, unless)
 
+    def glance(self, cluster_path: str) -> Any:
+        """Its status, or a ``conflict`` if that would have to wait for a lost host."""
+        return self._patiently(lambda: self._ask("GET", cluster_path, headers={"prefer": "wait=0"})[1])
+
     def _resume(self, path: str, body: object, unless: threading.Event | None) -> Any:
         """Its tries are numbered, so that the cluster obeys only one of them."""
         order, tries = secrets.randbits(64), itertools.count()

@@ -181,12 +181,18 @@ impl Command {
                 let reading = target.client()?.fault(target.id, &action::to_line(&action)).await?;
                 printer.value(&reading, || format!("in force at {}", print::nanoseconds(reading.clock_ns)))?;
             }
-            Self::Status { id: Some(id), farm } => show::cluster(printer, &farm.client()?.status(id).await?)?,
+            Self::Status { id: Some(id), farm } => {
+                show::cluster(printer, &farm.client()?.status_within_reach(id).await?)?
+            }
             Self::Status { id: None, farm } => show::list(printer, &farm.client()?.clusters().await?)?,
             Self::Warps(target) => show::warps(&target.client()?, target.id).await?,
             Self::Wait(target) => {
                 let client = target.client()?;
-                if client.status(target.id).await.is_ok_and(|cluster| cluster.state == ClusterState::Paused) {
+                if client
+                    .status_within_reach(target.id)
+                    .await
+                    .is_ok_and(|cluster| cluster.state == ClusterState::Paused)
+                {
                     printer.waiting(format_args!("it is paused until `lockstep resume {}`", target.id));
                 }
                 let cluster = client.wait(target.id).await?;

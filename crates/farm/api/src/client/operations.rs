@@ -120,6 +120,11 @@ impl Client {
         self.get(&["clusters", &id.to_string()]).await
     }
 
+    /// The same, but it does not wait for a lost host that may bring the cluster back.
+    pub async fn status_within_reach(&self, id: ClusterId) -> Result<Cluster> {
+        self.ask(|| self.request(Method::GET, &["clusters", &id.to_string()]).header("prefer", "wait=0")).await
+    }
+
     /// Returns when the cluster has a report.
     pub async fn wait(&self, id: ClusterId) -> Result<Cluster> {
         self.await_answer(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await

@@ -118,9 +118,20 @@ async fn list_clusters(Extension(leader): Leading, Extension(who): Asking) -> Re
 }
 
 /// A cluster's status, with all its members at one reading
+///
+/// While its only host is lost and may come back, it answers 503. With `Prefer: wait=0` it answers 409 then.
 #[utoipa::path(get, path = "/v1/clusters/{id}", params(Id), responses((status = 200, body = Cluster), Failure))]
-async fn get_cluster(Extension(leader): Leading, Extension(who): Asking, Id(id): Id) -> Reply<Response> {
-    let status = who.name_batch_of(Inspector::of(&leader).status(id).await?);
+async fn get_cluster(
+    Extension(leader): Leading,
+    Extension(who): Asking,
+    Id(id): Id,
+    headers: HeaderMap,
+) -> Reply<Response> {
+    let status = Inspector::of(&leader).status(id).await.map_err(|error| match error.kind {
+        ErrorKind::Conflict if !prefers(&headers, "wait=0") => ErrorKind::Unavailable.because(error),
+        _ => error,
+    });
+    let status = who.name_batch_of(status?);
     let committed = Inspector::of(&leader).is_committed(id).then_some(Extension(Committed));
     Ok((committed, large_json(status).await?).into_response())
 }
@@ -224,8 +235,12 @@ async fn renew_hold(
     })
 }
 
+fn prefers(headers: &HeaderMap, wish: &str) -> bool {
+    headers.get("prefer").is_some_and(|its| its == wish)
+}
+
 fn wants_no_reading(headers: &HeaderMap) -> bool {
-    headers.get("prefer").is_some_and(|wish| wish == "return=minimal")
+    prefers(headers, "return=minimal")
 }
 
 /// Its success is the agent's word alone, and so need not wait until a slow store shows who leads.

@@ -103,6 +103,7 @@ impl<'a> Inspector<'a> {
     }
 
     /// It never answers from an old report. If a host is out of reach, it waits until it is back or lost.
+    /// The one conflict is that its host is lost, and may yet bring it back.
     pub async fn status(self, id: ClusterId) -> Result<api::Cluster> {
         self.leader.between_moves(id, |_| ()).await;
         let read = async {

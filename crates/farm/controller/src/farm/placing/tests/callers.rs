@@ -189,3 +189,16 @@ async fn a_reader_is_told_at_once_that_the_only_host_is_lost_and_out_of_reach() 
     };
     assert_eq!(Stores::new().term(usize::MAX, work).await, Some(ErrorKind::Conflict));
 }
+
+#[tokio::test]
+async fn a_client_waits_for_the_only_host_to_come_back_unless_it_prefers_not_to() {
+    let work = async |leader: &Arc<Leader>| {
+        let id = start(leader, &mut FakeAgent::join(leader, "only"), 0).await;
+        count_silence(leader, "only", Presence::Unreachable, 11).await;
+        leader.controller.role.send_replace(crate::Role::Leading(leader.clone()));
+        let client = client_of(leader);
+        let plain = client.request(hyper::Method::GET, &["clusters", &id.to_string()]).send().await.unwrap();
+        (plain.status().as_u16(), client.status_within_reach(id).await.unwrap_err().kind)
+    };
+    assert_eq!(Stores::new().term(usize::MAX, work).await, Some((503, ErrorKind::Conflict)));
+}
