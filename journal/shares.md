@@ -17,6 +17,16 @@ Each team has a line of batches, and teams have a line of their own (`crates/far
 Nothing is preempted, so a newcomer's share fills as fast as episodes end. A seeded simulation plays 30 teams on a full farm, one with 1,000 batches, with episodes of 10 to 200 s.
 Another team's 200 took 0.91 to 1.07 times what they take alone on a share of 2 to 32 places, over ten seeds. On a real agent with tiny episodes, `benches/teams.py` gave 1.00 in one run.
 
+**Weights round to whole clusters.** Weights of 3 and 1 once gave 2.45 and 1.6 running clusters, which looked like a fault. It is the rule: at 3 and 1 the teams are equal, and a fifth place is often the light one's turn.
+These are means of 300 readings in 15 s, on one agent with five real cores. The light team was about half a cluster at most above its share.
+
+| episodes | `--cores` | running, heavy and light | the light team's share |
+|---|---|---|---|
+| `true` | 4 | 2.83 and 1.59 | 1.10 |
+| `true` | 8 | 6.52 and 2.63 | 2.29 |
+| `true` | 16 | 13.39 and 4.92 | 4.58 |
+| a real sleep of 0.5 s | 4 | 131.65 and 44.59 | 44.06 |
+
 **Sweeps had a way round it.** A batch with nothing at work may always fork a branch, so that paused trunks cannot fill a host for ever. With a trunk in each of many batches, a team thus never gave up a core.
 While room is kept for another team or a higher priority, such a fork now needs a free core. It needs no more than that, or a team that waits for memory would leave cores idle and the trunks in its way.
 

@@ -18,5 +18,5 @@ a limit of 20,000 open files and an agent's disk of 1 GiB. Callers had a receive
 | a file of 8 MiB on that page | 2,000 | 0.8 s | 2,962 |
 | half a greeting, at the agent's own port | the oldest 976 are dropped | 0.1 s | 74 |
 
-A stalled download keeps up to 1.5 MiB of the controller's memory, and only the team's share of open files bounds their number. So a controller with little memory needs a low limit on open files.
+A stalled download keeps up to 1.5 MiB of the controller's memory, so their number [is now bounded by that](bugs/stalled-downloads-exhaust-a-controllers-memory.md). The table is from before.
 The routes under `/v1/link` take no team's token, and were not run.

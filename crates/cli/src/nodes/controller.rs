@@ -136,6 +136,7 @@ impl Controller {
             shares_files: false,
             version: &lockstep_agent::VERSION,
             has_own_hosts: false,
+            memory_bytes: lockstep_agent::memory_bytes(),
             lasting,
             page,
         };

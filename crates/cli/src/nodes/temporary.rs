@@ -48,6 +48,7 @@ impl LocalFarm {
             shares_files: true,
             version: &lockstep_agent::VERSION,
             has_own_hosts: true,
+            memory_bytes: lockstep_agent::memory_bytes(),
             lasting: None,
             page: <_>::default(),
         };

@@ -126,6 +126,7 @@ impl Up {
                 shares_files: false,
                 version: &lockstep_agent::VERSION,
                 has_own_hosts: self.hosts > 0,
+                memory_bytes: lockstep_agent::memory_bytes(),
                 lasting,
                 page: Page { code: Some(code), ..page },
             };

@@ -1,6 +1,9 @@
 //! Thousands of one team's callers that stall hold up neither the leader nor another team.
 
-use crate::support::nodes::{Nodes, TOKEN, leaver};
+use crate::support::{
+    eventually,
+    nodes::{Nodes, TOKEN, leaver, spawn},
+};
 use crate::teams::{as_holder, new_token};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use std::{
@@ -149,4 +152,28 @@ fn agents_fetch_uploads_though_the_operators_callers_are_refused() {
         .write("f", "text")
         .write("e.toml", "[[member]]\nname = 'm'\nverdict = true\nfiles = { '/f' = 'f' }\ncommand = ['cat', '/f']");
     as_holder(&nodes, &red, &["run", "e.toml"]).ok();
+}
+
+#[test]
+fn a_teams_stalled_downloads_get_only_a_share_of_a_controllers_memory() {
+    let mut nodes = Nodes::new(1);
+    let _agent = spawn(nodes.command(&["agent", "--name", "a", "--data", "a", "--cores", "1"]));
+    nodes.write("memory", format!("{0} {0}", 16 << 20));
+    nodes.set_env("LOCKSTEP_MEMORY_FILE", &nodes.path("memory").to_string_lossy());
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    nodes.await_host("a", "state", "up");
+    let [red, blue] = ["red", "blue"].map(|team| new_token(&nodes, team, "submit,read"));
+    nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sh', '-c', 'seq 500000; sleep 100']");
+    let [reds, blues] = [&red, &blue].map(|it| as_holder(&nodes, it, &["start", "e.toml", "--until", "50s"]).ok());
+    let mut callers = Vec::new();
+    let mut ask = |token, path: String| {
+        callers.extend(crowd(&nodes, token, 1, &format!("GET /v1/clusters/{path}"), Default::default()));
+        status(callers.last().unwrap())
+    };
+    assert_eq!([(); 6].map(|()| ask(&red, format!("{reds}/logs"))), ["200", "200", "200", "200", "503", "503"]);
+    let others = [(&red, format!("{reds}/logs?follow=true")), (&red, reds.clone()), (&blue, format!("{blues}/logs"))];
+    assert_eq!(others.map(|(token, path)| ask(token, path)), ["200"; 3]);
+    drop(callers);
+    let again = || crowd(&nodes, &red, 1, &format!("GET /v1/clusters/{reds}/logs"), Default::default()).remove(0);
+    eventually("the room is back", || (status(&again()) == "200").then_some(()));
 }

@@ -60,6 +60,8 @@ pub struct Config {
     pub shares_files: bool,
     /// Agents run beside the controller, so no cut can silence every host.
     pub has_own_hosts: bool,
+    /// Its machine's, within the limits of its control group.
+    pub memory_bytes: u64,
     /// The one whose recordings its agents can follow.
     pub version: &'static str,
     /// A farm that ends with its process needs none.

@@ -39,6 +39,7 @@ pub use lockstep_api::{
     link::{Answer, Command},
 };
 pub use lockstep_device::Channel as ChannelTarget;
+pub use memory::memory_bytes;
 pub use part::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, RestoreAs, Saving, WARPS_FOLDER};
 pub use peer::Network;
 pub use replay::Replay;

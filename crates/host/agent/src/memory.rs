@@ -27,6 +27,10 @@ pub fn measure() -> Memory {
     within_groups(machine, Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").unwrap_or_default())
 }
 
+pub fn memory_bytes() -> u64 {
+    measure().total_bytes
+}
+
 pub fn check_room(needed_bytes: u64) -> Result<(), crate::Error> {
     let free_bytes = measure().free_bytes;
     if needed_bytes > free_bytes { Err(crate::Error::NoRoom { needed_bytes, free_bytes }) } else { Ok(()) }

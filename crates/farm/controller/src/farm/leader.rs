@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 const TOTALS_KEPT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 
 pub struct Leader {
-    pub(super) controller: Arc<Controller>,
+    pub controller: Arc<Controller>,
     pub journal: Journal,
     pub(super) since: tokio::time::Instant,
     farm: Mutex<Farm>,

@@ -98,6 +98,7 @@ impl Stores {
             shares_files: false,
             version: "",
             has_own_hosts: false,
+            memory_bytes: 1 << 30,
             lasting: None,
             page: <_>::default(),
         };

@@ -1,8 +1,11 @@
 //! What one team's requests may hold at once, so that the farm's own work and other teams always have room.
 
+use super::spool::MAX_UNSPOOLED_BYTES;
 use axum::{
     body::{Body, HttpBody},
-    extract::Request,
+    extract::{MatchedPath, Request},
+    http::header::CONTENT_LENGTH,
+    response::Response,
 };
 use futures_util::{TryStreamExt, stream};
 use lockstep_api::{
@@ -18,8 +21,11 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 const DESCRIPTORS_EACH: u64 = 2;
 /// A JSON body up to this size waits for no other.
 const SMALL_BODY_BYTES: usize = 64 << 10;
+/// A download whose reader has stalled keeps up to three quarters of this.
+const DOWNLOAD_BYTES: u64 = 2 << 20;
 
 static REQUESTS: Portions = Portions::new(1);
+static DOWNLOADS: Portions = Portions::new(1);
 static JSON_BYTES: Mutex<BTreeMap<Team, Arc<Semaphore>>> = Mutex::new(BTreeMap::new());
 
 /// A request counts as open for as long as this lasts.
@@ -58,6 +64,23 @@ impl Admission {
             }))
         })
     }
+}
+
+/// Whether a request's reply is mostly a wait, of which a sound team may have thousands.
+pub fn is_following(request: &Request) -> bool {
+    let route = request.extensions().get().map_or("", MatchedPath::as_str);
+    let follows = request.uri().query().is_some_and(|query| query.split('&').any(|field| field == "follow=true"));
+    follows && matches!(route, "/v1/clusters/{id}/logs" | "/v1/batches/{id}/verdicts")
+}
+
+/// Room for a reply's buffers in the controller's memory, if it is a stream that may be long.
+pub fn room_to_download(team: &Team, response: &Response, memory_bytes: u64) -> Result<Option<Portion>> {
+    let bytes = response.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<usize>().ok());
+    if response.body().size_hint().exact().is_some() || bytes.is_some_and(|bytes| bytes <= MAX_UNSPOOLED_BYTES) {
+        return Ok(None);
+    }
+    let why = || format!("team {team} has as many downloads under way as the controller's memory allows");
+    DOWNLOADS.take(team, DOWNLOAD_BYTES, memory_bytes).map(Some).ok_or_else(|| ErrorKind::Unavailable.because(why()))
 }
 
 #[cfg(test)]

@@ -1,6 +1,10 @@
 //! What each route asks of a token. Whose batch or cluster a path names is checked as that is extracted.
 
-use super::{Failure, Leading, Reply, admission::Admission, agents, cut_by, leader_changed};
+use super::{
+    Failure, Leading, Reply,
+    admission::{Admission, is_following, room_to_download},
+    agents, cut_by, leader_changed,
+};
 use crate::{
     Controller, Role,
     credentials::{Shown, wrong_token},
@@ -132,13 +136,17 @@ async fn admit(team: &Team, mut request: Request, next: Next) -> Response {
     if agents::is_theirs(request.uri()) || is_fetch || route == "/v1/owners/{name}" {
         return next.run(request).await;
     }
+    let refuse = |refusal| ([(header::CONNECTION, "close")], Failure(refusal)).into_response();
     let admission = match Admission::of(team) {
         Ok(admission) => admission,
-        Err(refusal) => return ([(header::CONNECTION, "close")], Failure(refusal)).into_response(),
+        Err(refusal) => return refuse(refusal),
     };
+    let leader = request.extensions().get::<Arc<crate::farm::Leader>>().filter(|_| !is_following(&request));
+    let memory_bytes = leader.map(|leader| leader.controller.config.memory_bytes);
     request.extensions_mut().insert(admission.clone());
     let response = next.run(if is_upload { request } else { admission.clone().meter(request) }).await;
-    super::in_hand::keeping(response, admission)
+    let room = memory_bytes.map(|bytes| room_to_download(team, &response, bytes)).transpose();
+    room.map_or_else(refuse, |room| super::in_hand::keeping(response, (admission, room)))
 }
 
 /// Who has asked, and what the route needs.

@@ -15,7 +15,7 @@ use std::{
 };
 use tempfile::SpooledData;
 
-const MAX_UNSPOOLED_BYTES: usize = 256 << 10;
+pub const MAX_UNSPOOLED_BYTES: usize = 256 << 10;
 const MAX_UNSPOOLABLE_BYTES: usize = 256 << 20;
 
 type Writer = BufWriter<Spool>;
