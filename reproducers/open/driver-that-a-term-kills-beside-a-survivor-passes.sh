@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A verdict member that runs `a & b & wait` passes though a fault's `TERM` killed `a` before its check, if `b` goes on.
+# Known issue: A verdict member that runs `a & b & wait` passes though a fault's `TERM` killed `a` before its check, if `b` goes on or the script then runs another program.
 # CONTROL=1 leaves the trigger out. Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 command -v "$LOCKSTEP_BIN" > /dev/null || { echo "it needs LOCKSTEP_BIN"; exit 2; }
