@@ -139,7 +139,6 @@ fn a_line_has_moved_only_if_the_programs_have_changed() {
     let episode = "vars = { line = 0 }\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '/m']\n\
                    files = { '/m' = 'm' }\nenv = { LINE = '{line}' }";
     for (night, line, edit) in [("mon", 3, Some("")), ("tue", 9, None), ("wed", 4, Some("# edited"))] {
-        // An upload has its file's time, so to write the same text again is an edit too.
         if let Some(edit) = edit {
             farm.write("m", format!("{edit}\necho \"thread 'main' panicked at a.rs:$LINE:5:\"; echo lost; exit 1"));
         }
