@@ -2,6 +2,7 @@
 
 use super::{
     BYTES_KEPT, Complaint, LAST_BURST_NS,
+    chain::Chain,
     sanitizers::Sanitizers,
     traces,
     wrappers::{self, Wrappers},
@@ -50,12 +51,12 @@ pub struct Ending {
     may_be_outlived: bool,
     /// It is an error of Rust's, whose causes follow it a line each.
     is_chain: bool,
-    /// The first and the last that it did. Each may be the cause of what followed, or harmless, so all count.
-    outlived: Vec<Said>,
+    /// Those that it did. Each may be the cause of what followed, or harmless, so all count.
+    outlived: Chain,
     last_thrown: Option<Said>,
     wrappers: Wrappers,
-    /// The first and the last of the earlier exceptions that go with that one.
-    wrapped: Vec<Said>,
+    /// The earlier exceptions that go with that one.
+    wrapped: Chain,
     sanitizers: Sanitizers,
     /// Of a Python traceback that has yet to name its exception.
     traceback: traces::PythonFrames,
@@ -155,19 +156,17 @@ impl Ending {
         let is_old = |earlier: &Said| at_ns.saturating_sub(earlier.at_ns) > LAST_BURST_NS;
         let (is_wrapped, text) = self.wrappers.read(&text);
         if let Some(thrown) = self.last_thrown.take_if(|_| is_wrapped) {
-            self.wrapped.truncate(1);
-            self.wrapped.push(thrown);
+            self.wrapped.add(thrown.at_ns, thrown.complaint());
             self.said.clear();
         }
-        self.wrapped.retain(|thrown| !is_old(thrown));
+        self.wrapped.forget_before(at_ns.saturating_sub(LAST_BURST_NS));
         let Some(text) = text.map(str::to_owned) else { return };
         self.panic.take_if(|panic| is_old(panic));
-        self.outlived.retain(|panic| !is_old(panic));
+        self.outlived.forget_before(at_ns.saturating_sub(LAST_BURST_NS));
         let is_indented = text.starts_with(char::is_whitespace);
         let goes_on = self.may_be_outlived && !is_indented && !TRACE_LINES.iter().any(|it| text.starts_with(it));
         if let Some(panic) = self.panic.take_if(|panic| goes_on && !panic.text.ends_with(':')) {
-            self.outlived.truncate(1);
-            self.outlived.push(panic);
+            self.outlived.add(panic.at_ns, panic.complaint());
             (self.said, self.last_thrown) = Default::default();
         }
         self.follow_panic(at_ns, &text);
@@ -205,7 +204,7 @@ impl Ending {
         if let Some(thrown) = self.said.back().filter(|said| said.is_thrown)
             && self.last_thrown.replace(thrown.clone()).is_some_and(|earlier| !thrown.text.starts_with(&earlier.text))
         {
-            self.wrapped.clear();
+            self.wrapped = Chain::default();
         }
     }
 
@@ -247,18 +246,21 @@ impl Ending {
 
     /// For the report of one test, whose exception is followed by details and not by a better cause.
     pub fn of_test(mut self) -> Option<Complaint> {
-        self.panic = self.panic.or_else(|| self.outlived.pop()).or(self.last_thrown.take());
+        if self.panic.is_none() && !self.outlived.is_empty() {
+            self.said.clear();
+        }
+        self.panic = self.panic.or(self.last_thrown.take());
         self.complaint()
     }
 
     pub fn complaint(mut self) -> Option<Complaint> {
-        self.outlived.append(&mut self.wrapped);
-        let (outlived, reported) = (std::mem::take(&mut self.outlived), self.sanitizers.first.take());
+        let earlier = [&mut self.outlived, &mut self.wrapped].map(std::mem::take).into_iter().flat_map(Chain::links);
+        let (earlier, reported) = (earlier.collect_vec(), self.sanitizers.first.take());
         let says_more = |it: &Complaint| it.place.is_some() || !has_only(&it.message, &[SUMMARY_WORDS, FAREWELL_WORDS]);
-        let last = self.last_complaint().filter(|last| outlived.is_empty() || says_more(last));
-        // Any number of threads may meet one bug.
-        let all = reported.into_iter().chain(outlived.into_iter().map(Said::complaint)).chain(last);
-        all.dedup_by(|one, other| one.place.is_some() && one.place == other.place).reduce(Complaint::followed_by)
+        let last = self.last_complaint().filter(|last| earlier.is_empty() || says_more(last));
+        let mut all = Chain::default();
+        reported.into_iter().chain(earlier).chain(last).for_each(|link| all.add(0, link));
+        all.joined()
     }
 
     fn last_complaint(mut self) -> Option<Complaint> {

@@ -3,6 +3,7 @@
 //! The last line seldom says. A panic's message comes before a stack trace, a runner ends with totals, and many servers log
 //! the cause and then a farewell that is the same for every cause.
 
+mod chain;
 mod ending;
 mod go;
 mod runners;
@@ -46,12 +47,6 @@ pub struct Complaint {
 impl Complaint {
     pub(crate) fn new(message: String, place: Option<String>) -> Self {
         Self { message, place, ..Self::default() }
-    }
-
-    /// The two as one.
-    fn followed_by(self, then: Self) -> Self {
-        let place = self.place.into_iter().chain(then.place).reduce(|first, then| format!("{first}, {then}"));
-        Self::new(format!("{} ... {}", self.message, then.message), place)
     }
 }
 

@@ -3,6 +3,7 @@
 
 use super::{
     Complaint,
+    chain::Chain,
     ending::{Ending, goes_on_with, is_summary},
     traces::{PythonFrames, place, place_of_script_frame},
     wrappers::{LINKS, begins_group},
@@ -34,8 +35,8 @@ pub struct Runners {
 enum Report {
     /// With an exception or a panic.
     Trace(Box<Ending>),
-    /// The last exception, whose lines begin with `E`, and the last place. Before it comes the first that it was raised from.
-    Pytest(PythonFrames, Option<Complaint>),
+    /// The last exception, whose lines begin with `E`, and the last place. Before it come those that led to it.
+    Pytest(PythonFrames, Chain),
     /// The line after the first that ends with `Failure`, which has the place.
     GoogleTest,
     /// The first line that begins so, once it is trimmed.
@@ -156,8 +157,11 @@ impl Runners {
             Some((test, Report::Trace(ending))) => {
                 ending.of_test().into_iter().for_each(|said| self.note(&test, |note| set(said, note)));
             }
-            Some((test, Report::Pytest(_, Some(cause)))) => {
-                self.note(&test, |note| set(cause.followed_by(note.clone()), note));
+            Some((test, Report::Pytest(_, mut chain))) if !chain.is_empty() => {
+                self.note(&test, |note| {
+                    chain.add(0, note.clone());
+                    chain.joined().into_iter().for_each(|said| set(said, note));
+                });
             }
             _ => {}
         }
@@ -180,9 +184,9 @@ impl Runners {
         }
         match &mut report {
             Report::Trace(ending) => ending.add(0, line.to_owned()),
-            Report::Pytest(frames, cause) if LINKS.contains(&line) => {
+            Report::Pytest(frames, chain) if LINKS.contains(&line) => {
                 frames.take();
-                self.note(&test, |note| _ = cause.get_or_insert_with(|| note.clone()));
+                self.note(&test, |note| chain.add(0, note.clone()));
             }
             Report::Pytest(frames, _) => {
                 let found = place(line).filter(|place| place.contains(".py:")).map(|place| frames.add(line, place));
@@ -274,7 +278,8 @@ impl Runners {
             }
             let test = title(line, '_')?;
             let of_fixture = test.strip_prefix("ERROR at ").and_then(|it| it.split_once(" of "));
-            return self.open(of_fixture.map_or(test, |it| it.1), Report::Pytest(PythonFrames::default(), None));
+            return self
+                .open(of_fixture.map_or(test, |it| it.1), Report::Pytest(PythonFrames::default(), Chain::default()));
         } else if let Some((word @ ("FAILED" | "ERROR"), listed)) = line.split_once(' ') {
             return self.pytests_list(word, listed);
         } else if let Some(listed) = line.strip_prefix("SUBFAILED") {

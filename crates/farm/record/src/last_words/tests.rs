@@ -454,3 +454,39 @@ fn a_junit_files_wrapped_exception_counts_too() {
     let text = format!("E   OSError: lost\na.py:3: OSError\n{}\nE   Failed: step\na.py:9: Failed", wrappers::LINKS[1]);
     assert_eq!(of_case("Failed: step", &text).message, "OSError: lost ... Failed: step");
 }
+
+/// Exceptions that each led to the next, with their lines, as Python prints them and as pytest does.
+fn chains(links: &[(&str, u32)]) -> [String; 2] {
+    let link = format!("\n{}\n", wrappers::LINKS[1]);
+    let bare = links.iter().map(|(text, line)| format!("  File \"a.py\", line {line}, in f\n{text}")).join(&link);
+    let pytest = links.iter().map(|(text, line)| format!("E   {text}\na.py:{line}: Error")).join(&link);
+    [read(bare.lines()).concat(), read(format!("= FAILURES =\n_ t _\n{pytest}").lines()).concat().replace("t | ", "")]
+}
+
+#[test]
+fn each_exception_of_a_chain_counts() {
+    let whole = "KeyError ... OSError: lost it ... StepError ... RunError | a.py:1, a.py:2, a.py:3, a.py:4";
+    assert_eq!(chains(&[("KeyError", 1), ("OSError: lost it", 2), ("StepError", 3), ("RunError", 4)]), [whole; 2]);
+}
+
+#[test]
+fn one_line_may_raise_two_exceptions_of_a_chain() {
+    assert_eq!(chains(&[("Failed: busy", 1), ("Failed: stale", 1)]), ["Failed: busy ... Failed: stale | a.py:1"; 2]);
+}
+
+#[test]
+fn a_chain_is_the_same_however_often_it_went_round() {
+    for rounds in [1, 2, 500] {
+        let tries = Vec::from_iter((0..rounds).map(|nth| format!("OSError: try {nth}")));
+        let links = tries.iter().flat_map(|it| [(&it[..], 1), ("Busy", 2)]).chain([("Stale", 3), ("RunError", 4)]);
+        let whole = "OSError: try 0 ... Busy ... Stale ... RunError | a.py:1, a.py:2, a.py:3, a.py:4";
+        assert_eq!(chains(&links.collect_vec()), [whole; 2]);
+    }
+}
+
+#[test]
+fn each_thread_that_panics_counts() {
+    let panics =
+        ["slow", "lost", "gone"].iter().zip(1..).map(|(it, n)| format!("thread 't' panicked at a.rs:{n}:5:\n{it}"));
+    assert_eq!(read(panics.collect_vec().join("\n").lines()), ["slow ... lost ... gone | a.rs:1, a.rs:2, a.rs:3"]);
+}
