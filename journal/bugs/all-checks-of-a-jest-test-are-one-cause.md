@@ -14,4 +14,4 @@
 
 **That fix merged TAP's `'timeout'` and `'corrupt'`,** as a model that tested it found: quoted words count as values once there is a place. They now stay, as `the_quotes_of_tap_hide_no_word` shows.
 
-**What is left.** Two such checks of one file are told apart when both fail in one batch. From one build to the next, one can pass for [a line that has moved](other-assert-of-an-unchanged-driver-is-not-new.md).
+**What is left.** Two such checks of one file are told apart when both fail in one batch. From one build to the next, one can pass for [a line that has moved](other-assert-of-an-edited-driver-is-not-new.md).

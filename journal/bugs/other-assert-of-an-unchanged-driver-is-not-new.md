@@ -13,6 +13,8 @@ A bare `AssertionError` also has the `assert` that its traceback quotes as its m
 
 **Cost.** An earlier batch's verdicts are read if it matches only by another line. A line that moves in a program of the host's own is new once, if its member has uploads.
 
-**What is left.** Across two builds of a Rust or Go program, nothing that it prints tells another line from one that has moved. An upload has its files' times, so a fresh checkout counts as another build.
+**That fix missed a fresh checkout,** since an upload has its files' times. The client now also hashes what it packs without them, and an episode carries that as `contents`, which is in no key of a shared boot.
+An episode whose uploads were packed before, as in a `branch.toml`, has none, so a failure notes both hashes and either one counts. The test is `failures::a_files_new_time_moves_no_line`.
+It costs one more reading of each archive that is packed. A large one's hash is kept on the shelf.
 
-**Open** in those cases, as `reproducers/open/other-assert-of-an-unchanged-driver-is-not-new.sh` shows. A digest without times was not built.
+**What is left** is [a program that was edited](other-assert-of-an-edited-driver-is-not-new.md).

@@ -15,4 +15,4 @@
 **What the first fix missed,** as a model that tested it found: exceptions raised with no `from`, and JUnit files. It also let an inner `KeyError` strip the outer message's quoted words, so each part is now worded by itself.
 `a_junit_files_wrapped_exception_counts_too` and `each_exception_of_a_chain_keeps_its_file_and_its_own_rule_for_quotes` show those.
 
-**What is left.** Node.js's TAP does not print a cause. And a thread's harmless traceback in the last second makes another cause, as in Java and Rust: it cannot be told from a worker's bug, and to merge two causes is worse.
+**What is left.** Node.js's TAP [does not print a cause](errors-that-wrap-other-causes-are-one-in-tap.md). And a thread's harmless traceback in the last second makes another cause, as in Java and Rust: it cannot be told from a worker's bug, and to merge two causes is worse.

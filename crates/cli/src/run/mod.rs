@@ -66,8 +66,8 @@ pub enum Command {
     Shrink(search::Shrink),
     /// Check a fix: aim a failure's faults at the same moments in many runs of its old programs, and of new ones
     ///
-    /// It prints both failure rates. It exits with 1 if the new programs still fail, and with 3 if the old ones failed
-    /// too seldom to tell.
+    /// It prints both failure rates. It exits with 1 if the new programs still fail, and with 3 if it cannot tell:
+    /// the old ones failed too seldom, or runs of the new ones got no verdict.
     Retry(search::Retry),
     /// Find the moments at which a failure became likely, by forking its run at earlier times
     Why(why::Why),

@@ -134,6 +134,28 @@ fn junit_has_a_members_failed_tests_however_its_command_ended() {
 }
 
 #[test]
+fn a_files_new_time_moves_no_line() {
+    let farm = Farm::up(1);
+    let episode = "vars = { line = 0 }\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '/m']\n\
+                   files = { '/m' = 'm', '/large' = 'large' }\nenv = { LINE = '{line}' }";
+    farm.write("e.toml", episode).write("m", "echo \"thread 'main' panicked at a.rs:$LINE:5:\"; echo lost; exit 1");
+    for (night, line, byte) in [("mon", 3, "a"), ("tue", 90, "a"), ("wed", 4, "b")] {
+        farm.write("large", byte.repeat(1 << 20));
+        for name in ["m", "large"] {
+            let date = std::time::UNIX_EPOCH + std::time::Duration::from_secs(line);
+            std::fs::File::open(farm.path(name)).unwrap().set_modified(date).unwrap();
+        }
+        let (line, out) = (format!("line={line}"), format!("{night}.out"));
+        farm.lockstep(&["run", "e.toml", "--batch", night, "--set", &line, "-o", &out]).exits(1);
+    }
+    for (night, is_new) in [("tue", true), ("wed", false)] {
+        for args in [&[night][..], &[night, "--against", "mon"], &[&format!("{night}.out"), "--against", "mon.out"]] {
+            assert_eq!(column(&farm, args, "new"), json!([is_new]), "{args:?}");
+        }
+    }
+}
+
+#[test]
 fn a_line_has_moved_only_if_the_programs_have_changed() {
     let farm = Farm::up(1);
     let episode = "vars = { line = 0 }\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '/m']\n\

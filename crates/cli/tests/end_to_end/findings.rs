@@ -220,3 +220,22 @@ fn a_time_out_is_raised_far_enough_only_if_no_delay_may_reach_it() {
         farm.lockstep(&["retry", "out/e.sweep-0", "e.toml", "--runs", "3", "--set", time_out]).exits(code);
     }
 }
+
+#[test]
+fn a_sweep_keeps_no_written_branch_from_a_retry() {
+    let farm = Farm::up(1);
+    let episode = r#"computing = 'free'
+        seed = 1
+        vars = { most = 5 }
+        fork_at = '2s'
+        fault = [{ at = '1s', disk = { member = 'm', full = true } }]
+        branch = [{ name = 'back', fault = [{ at = '10s', disk = { member = 'm' } }] }]
+        member = [{ name = 'm', verdict = true, command = ['bash', '-c',
+            'for n in $(seq 40); do sleep 1; if echo > /f$n; then bad=0; else ((++bad < {most})) || exit 1; fi; done'] }]"#;
+    farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
+    farm.write(
+        "e.toml",
+        format!("{episode}\nsweep = [{{ count = 1, faults = 1, actions = ['clock'], members = ['m'] }}]"),
+    );
+    farm.lockstep(&["retry", "out/e.back", "e.toml", "--runs", "3", "--set", "most=20"]).exits(0);
+}

@@ -299,12 +299,16 @@ pub struct FailureKind {
     /// If it has a place and its member has uploads, a hash of the episode's uploads and that member's command.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub programs: Option<u32>,
+    /// The same without the times of the uploads' files, if the episode has its `contents`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undated_programs: Option<u32>,
 }
 
 impl FailureKind {
     /// One of which only the reason is known.
     pub fn new(outcome: Outcome, reason: &str) -> Self {
-        let (member, status, assertion, message, test, suite, place, table, programs) = Default::default();
+        let (member, status, assertion, message, test, suite, place, table, programs, undated_programs) =
+            Default::default();
         Self {
             outcome,
             member,
@@ -317,6 +321,7 @@ impl FailureKind {
             place,
             table,
             programs,
+            undated_programs,
         }
     }
 }

@@ -59,6 +59,9 @@ pub struct Episode {
     pub mute: Vec<String>,
     /// In address order.
     pub members: Vec<Member>,
+    /// A hash of their uploads without the files' times, if the client packed them all. It changes no run.
+    #[serde(default)]
+    pub contents: Option<u32>,
     /// In time order; equal times keep the file's order. Those after the fork happen in every branch.
     pub faults: Vec<Fault>,
     /// When the branches are forked, and how far other episodes may share the run. Without it, each branch is forked just before its first fault.
@@ -296,6 +299,13 @@ pub struct Branch {
     pub trunk: u16,
 }
 
+impl Branch {
+    /// No sweep has drawn any of its faults.
+    pub fn is_written(&self) -> bool {
+        !self.faults.iter().any(|fault| fault.drawn)
+    }
+}
+
 /// The address of the member at this index.
 pub fn member_address(index: u16) -> Ipv4Addr {
     Ipv4Addr::from_bits(Ipv4Addr::new(10, 0, 0, 1).to_bits() + u32::from(index))
@@ -372,6 +382,7 @@ impl Episode {
             setup_wait_ns: None,
             duration_ns: None,
             default_duration: false,
+            contents: None,
             branches: Vec::new(),
             sweeps: Vec::new(),
             signs: false,

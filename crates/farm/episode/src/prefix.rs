@@ -64,6 +64,7 @@ impl Past {
             sweeps,
             signs,
             cues: Vec::new(),
+            contents: None,
             as_branch,
             follow,
             mute,
@@ -115,7 +116,8 @@ impl Episode {
     pub fn boot_key(&self, boot: impl Serialize) -> Option<PrefixKey> {
         let (name, faults, fork_at_ns, branches, sweeps, as_branch, follow) = Default::default();
         let booted =
-            Self { name, faults, fork_at_ns, branches, sweeps, as_branch, follow, ..self.clone() }.counting_from_boot();
+            Self { name, faults, fork_at_ns, branches, sweeps, as_branch, follow, contents: None, ..self.clone() }
+                .counting_from_boot();
         self.is_on_one_host().then(|| PrefixKey(digest(&("boot", booted, boot))))
     }
 }

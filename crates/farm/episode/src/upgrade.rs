@@ -82,7 +82,7 @@ impl Episode {
 
     /// Takes out all that version 3 did not say, so that an episode of that can be compared with its file.
     pub fn forget_marks(&mut self) {
-        (self.upgraded_from, self.default_duration) = (None, false);
+        (self.upgraded_from, self.default_duration, self.contents) = (None, false, None);
         self.members.iter_mut().flat_map(|member| &mut member.service).for_each(|service| service.has_ports = false);
         for fault in self.branches.iter_mut().flat_map(|branch| &mut branch.faults).chain(&mut self.faults) {
             (fault.drawn, fault.overlap) = (false, None);

@@ -132,7 +132,7 @@ impl Retry {
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
             let mut new = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
-            new.branches.retain(|_| new.sweeps.is_empty());
+            new.branches.retain(lockstep_episode::Branch::is_written);
             let search = SearchSettings { goal: Goal::Retry, for_ns };
             Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
         };

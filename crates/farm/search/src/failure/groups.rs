@@ -17,7 +17,7 @@ pub struct Fingerprint(pub(super) u64, pub(super) u32);
 
 impl Fingerprint {
     /// Those that were stored under another rule cannot be compared with these.
-    pub const RULE: u32 = 2;
+    pub const RULE: u32 = 3;
 
     pub fn of(failure: &FailureKind) -> Self {
         Signature::of_named(failure).fingerprint()
@@ -112,42 +112,54 @@ pub fn compare(groups: &mut [FailureGroup], others: &[FailureGroup]) {
     }
 }
 
+/// Two failures had the same programs if either of their hashes is the same.
+type Programs = [Option<u32>; 2];
+
+fn programs(group: &FailureGroup) -> Programs {
+    [group.failure.programs, group.failure.undated_programs]
+}
+
 /// Some groups' fingerprints, with and without their suites, and their programs.
-pub struct Comparison([Vec<Fingerprint>; 2], Vec<Option<u32>>);
+pub struct Comparison([Vec<Fingerprint>; 2], Vec<Programs>);
 
 impl Comparison {
     pub fn of(groups: &[FailureGroup]) -> Self {
         let bare = |it: &FailureGroup| Fingerprint::of(&FailureKind { suite: None, ..it.failure.clone() });
         let whole = groups.iter().map(|it| Fingerprint::of(&it.failure)).collect();
-        Self([whole, groups.iter().map(bare).collect()], groups.iter().map(|it| it.failure.programs).collect())
+        Self([whole, groups.iter().map(bare).collect()], groups.iter().map(programs).collect())
     }
 
     /// For each group, whether it is among earlier ones. No line has moved if the programs are the same.
     pub fn known_among(&self, earlier: &[FailureGroup]) -> Vec<bool> {
-        let programs =
-            BTreeMap::from_iter(earlier.iter().map(|it| (Fingerprint::of(&it.failure), it.failure.programs)));
+        let programs = BTreeMap::from_iter(earlier.iter().map(|it| (Fingerprint::of(&it.failure), programs(it))));
         let found = self.find_among(&programs.keys().copied().collect());
-        let holds = |(it, unless): (Fingerprint, Option<u32>)| unless.is_none() || unless != programs[&it];
+        let holds = |(it, unless): (Fingerprint, Programs)| {
+            unless.iter().zip(programs[&it]).all(|(own, its)| own.is_none() || *own != its)
+        };
         found.into_iter().map(|found| found.is_some_and(holds)).collect()
     }
 
     /// The same, if their fingerprints are enough to tell.
     pub fn known_by(&self, earlier: &BTreeSet<Fingerprint>) -> Option<Vec<bool>> {
         let found = self.find_among(earlier);
-        found.iter().flatten().all(|(_, unless)| unless.is_none()).then(|| found.iter().map(Option::is_some).collect())
+        found
+            .iter()
+            .flatten()
+            .all(|(_, unless)| *unless == [None; 2])
+            .then(|| found.iter().map(Option::is_some).collect())
     }
 
     /// For each group, the earlier failure that it is, with its own programs if its line must have moved for that.
     ///
     /// One may lack its suite, as all did in earlier releases. It then stands for the group that is like it, if there is only one.
-    fn find_among(&self, earlier: &BTreeSet<Fingerprint>) -> Vec<Option<(Fingerprint, Option<u32>)>> {
+    fn find_among(&self, earlier: &BTreeSet<Fingerprint>) -> Vec<Option<(Fingerprint, Programs)>> {
         let ([whole, bare], [now, bare_now]) = (&self.0, self.0.each_ref().map(|all| all.iter().copied().collect()));
         let counts = bare.iter().counts();
-        let find = |(whole, bare, programs): (&Fingerprint, &Fingerprint, &Option<u32>)| {
+        let find = |(whole, bare, programs): (&Fingerprint, &Fingerprint, &Programs)| {
             let found = whole
                 .find_in(earlier, &now)
                 .or_else(|| bare.find_in(earlier, &bare_now).filter(|_| counts[bare] == 1))?;
-            Some((found, programs.filter(|_| found.1 != whole.1)))
+            Some((found, programs.map(|it| it.filter(|_| found.1 != whole.1))))
         };
         itertools::izip!(whole, bare, &self.1).map(find).collect()
     }

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use lockstep_api::FailureKind;
 use lockstep_episode::{Episode, mutes, mutes_assertion, mutes_test};
 use lockstep_record::{Cause, Complaint, Outcome, Record, without_farewells};
+use serde_json::json;
 use std::collections::BTreeSet;
 use wording::{quotes_values, wording};
 
@@ -41,6 +42,7 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
         place,
         table: None,
         programs: None,
+        undated_programs: None,
     };
     let other = |message: &String| FailureKind {
         member: None,
@@ -63,30 +65,32 @@ fn assertion_of_command(reason: &str) -> Option<String> {
 
 /// The same for a report, which also says why a run got no verdict, unless somebody stopped it.
 pub fn named(episode: Option<&Episode>, record: &Record) -> Vec<FailureKind> {
-    let table = |member: &Option<String>| Some(episode?.table_of(member.as_ref()?).to_owned());
+    let in_episode = |it: FailureKind| match episode {
+        Some(episode) => with_programs(
+            episode,
+            FailureKind { table: it.member.as_ref().map(|member| episode.table_of(member).to_owned()), ..it },
+        ),
+        None => it,
+    };
     match record.outcome {
         Some(outcome @ (Outcome::Incomplete | Outcome::ClusterFailed)) if record.cause() != Some(Cause::Cancelled) => {
             let reason = record.reason.as_deref().unwrap_or_default();
             vec![FailureKind::new(outcome, &reason[..reason.floor_char_boundary(REASON_BYTES)])]
         }
-        _ => all(record)
-            .into_iter()
-            .map(|it| FailureKind {
-                table: table(&it.member),
-                programs: episode.and_then(|episode| programs(episode, &it)),
-                ..it
-            })
-            .collect(),
+        _ => all(record).into_iter().map(in_episode).collect(),
     }
 }
 
-/// As in [`FailureKind::programs`]. A member with no uploads runs the host's programs, of which nothing is known.
-pub(crate) fn programs(episode: &Episode, failure: &FailureKind) -> Option<u32> {
-    let member = episode.members.iter().find(|it| Some(&it.name) == failure.member.as_ref())?;
-    (failure.place.is_some() && (member.image.is_some() || !member.files.is_empty())).then(|| {
-        let uploads = Vec::from_iter(episode.members.iter().map(|it| (&it.image, &it.files)));
-        lockstep_record::signs::hash(serde_json::json!([uploads, member.command]).to_string().bytes())
-    })
+/// Notes [`FailureKind::programs`]. A member with no uploads runs the host's programs, of which nothing is known.
+pub(crate) fn with_programs(episode: &Episode, failure: FailureKind) -> FailureKind {
+    let member = episode.members.iter().find(|it| Some(&it.name) == failure.member.as_ref());
+    let Some(member) = member.filter(|it| failure.place.is_some() && (it.image.is_some() || !it.files.is_empty()))
+    else {
+        return failure;
+    };
+    let hash = |uploads| lockstep_record::signs::hash(json!([uploads, member.command]).to_string().bytes());
+    let programs = Some(hash(json!(Vec::from_iter(episode.members.iter().map(|it| (&it.image, &it.files))))));
+    FailureKind { programs, undated_programs: episode.contents.map(|contents| hash(json!(contents))), ..failure }
 }
 
 /// Failures with equal signatures have one cause, as far as their words show.
@@ -122,8 +126,9 @@ impl Signature {
         let assertion = failure.assertion.clone().or_else(|| assertion_of_command(&failure.reason));
         let reason = if assertion.is_some() { "" } else { &failure.reason };
         let of_part = |part| wording(part, file.as_ref().is_some_and(|file| quotes_values(file, part)));
-        let message =
-            without_farewells(&failure.message).split(" ... ").map(of_part).filter(|it| !it.is_empty()).join(" ");
+        // Any number of threads may meet one bug, each with its own values.
+        let parts = without_farewells(&failure.message).split(" ... ").map(of_part).unique();
+        let message = parts.filter(|it| !it.is_empty()).join(" ");
         Self {
             outcome: failure.outcome,
             table: failure.table.clone().or_else(unnumbered).filter(|_| assertion.is_none()),
@@ -141,9 +146,7 @@ impl Signature {
     fn fingerprint(self) -> Fingerprint {
         let Self { outcome, table, status, assertion, test, suite, file, line, words } = self;
         let test = suite.into_iter().chain(test).reduce(|suite, test| format!("{suite} {test}"));
-        let hash = blake3::hash(
-            serde_json::json!([outcome, table, status, assertion, test, file, words]).to_string().as_bytes(),
-        );
+        let hash = blake3::hash(json!([outcome, table, status, assertion, test, file, words]).to_string().as_bytes());
         let line = lockstep_record::signs::hash(line.unwrap_or_default().bytes());
         Fingerprint(u64::from_le_bytes(std::array::from_fn(|nth| hash.as_bytes()[nth])), line)
     }
@@ -344,6 +347,13 @@ mod tests {
     }
 
     #[test]
+    fn a_bug_is_the_same_however_many_threads_meet_it() {
+        let panic = |key: &&str| format!("thread 'w' panicked at a.rs:2:5:\nlost key '{key}'\n");
+        let threads = |keys: &[&str]| signature(&(keys.iter().map(panic).join("") + "a worker failed"));
+        assert_eq!(threads(&["alice"]), threads(&["bob", "carol", "dave"]));
+    }
+
+    #[test]
     fn the_quotes_of_tap_hide_no_word() {
         let report = |word| signature(&format!("not ok 1 - it\n  error: '{word}'\n  stack: |-\n    f (/a.js:1:5)"));
         assert_ne!(report("timeout"), report("corrupt"));
@@ -358,8 +368,7 @@ mod tests {
     #[test]
     fn a_members_exit_mutes_none_of_its_test_commands() {
         let reason = "the test command main/finally_x of db exited with 1";
-        let failure =
-            serde_json::from_value(serde_json::json!({"outcome": "fail", "reason": reason, "message": ""})).unwrap();
+        let failure = serde_json::from_value(json!({"outcome": "fail", "reason": reason, "message": ""})).unwrap();
         let patterns = ["db", "db exited with 1", "finally_x", reason];
         assert_eq!(patterns.map(|pattern| is_muted_by(&failure, pattern)), [false, false, true, true]);
     }

@@ -11,7 +11,7 @@ use crate::{
 };
 use itertools::Itertools;
 use lockstep_api::FailureKind;
-use lockstep_episode::{Action, Episode, Fault, Span, Sweep, SweepAction};
+use lockstep_episode::{Action, Branch, Episode, Fault, Span, Sweep, SweepAction};
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
 
@@ -49,23 +49,43 @@ pub struct Times {
     /// Its own faults, and those of the branch that the failure came from.
     #[serde(default)]
     written: Vec<Span>,
-    /// The failure had other faults than those, as after a shrink.
+    /// Its own plans that the failure may have come from, unless that had one of them as it is.
     #[serde(default)]
-    written_differ: bool,
+    origins: Vec<Vec<Span>>,
+}
+
+fn with_trunk(episode: &Episode, faults: &[Fault]) -> Vec<Fault> {
+    episode.faults.iter().chain(faults).cloned().sorted_by_key(|fault| fault.at_ns).collect()
+}
+
+fn as_timed(faults: &[Fault]) -> Vec<(u64, &Action)> {
+    faults.iter().map(|it| (it.at_ns, &it.action)).collect()
+}
+
+/// The faults of each run of an episode that has all that a failure's do. A trunk's may count on a branch to undo them.
+fn plans_like(episode: &Episode, failed: &Episode) -> Vec<Vec<Fault>> {
+    let own = Vec::from_iter(episode.branches.iter().filter(|it| it.is_written()).map(|it| &it.faults[..]));
+    if own.is_empty() {
+        return vec![episode.faults.clone()];
+    }
+    let had = pair(&failed.faults, failed.latency_ns);
+    let has_all = |plan: &Vec<Fault>| had.iter().all(|span| plan.iter().any(|it| it.action == span.start.action));
+    own.into_iter().map(|faults| with_trunk(episode, faults)).filter(has_all).collect()
 }
 
 impl Times {
     pub fn of(episode: &Episode, failed: &Episode) -> Self {
-        let branches = episode.branches.iter().filter(|it| failed.as_branch.iter().any(|fork| fork.name == it.name));
-        let faults = episode.faults.iter().chain(branches.flat_map(|branch| &branch.faults));
-        let faults = Vec::from_iter(faults.cloned().sorted_by_key(|fault| fault.at_ns));
-        let [own, had] =
-            [&faults, &failed.faults].map(|all| Vec::from_iter(all.iter().map(|it| (it.at_ns, &it.action))));
+        let is_named = |it: &&Branch| it.is_written() && failed.as_branch.iter().any(|fork| fork.name == it.name);
+        let branch = episode.branches.iter().find(is_named);
+        let faults = with_trunk(episode, branch.map_or(&[], |branch| &branch.faults));
+        let mut origins = if branch.is_some() { vec![faults.clone()] } else { plans_like(episode, failed) };
+        let is_as_written = origins.iter().any(|own| as_timed(own) == as_timed(&failed.faults));
+        origins.retain(|own| !is_as_written && !own.is_empty());
         Self {
             fork_at_ns: episode.fork_at_ns.or(episode.after_setup.then_some(0)),
             sweeps: crate::explore::sweeps(episode),
             written: pair(&faults, episode.latency_ns),
-            written_differ: !own.is_empty() && own != had,
+            origins: origins.iter().map(|own| pair(own, episode.latency_ns)).collect(),
         }
     }
 
@@ -129,7 +149,8 @@ impl Times {
     /// Plans with longer or larger faults that a sweep could have drawn, or else the episode's own.
     fn harsher(&self, episode: &Episode, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], turn: u32) -> Vec<Plan> {
         if !has_drawn(plan) {
-            return Vec::from_iter(self.written_differ.then(|| Plan { spans: self.written.clone(), ..plan.clone() }));
+            let origin = self.origins.iter().cycle().nth(turn as usize);
+            return Vec::from_iter(origin.map(|spans| Plan { spans: spans.clone(), ..plan.clone() }));
         }
         let episode = &Episode { faults: Span::flatten(&self.written), ..episode.clone() };
         let within = |&(sweep, window_ns): &(&Sweep, [u64; 2])| {

@@ -2,7 +2,7 @@
 
 use super::*;
 use lockstep_api::{Conclusion, Retried};
-use lockstep_episode::derive_seed;
+use lockstep_episode::{Branch, derive_seed};
 use lockstep_record::MemberRecord;
 
 /// `fails` gets whether the programs are the new ones, a draw below 100, and the seconds of the restarts so far.
@@ -166,4 +166,26 @@ fn no_plan_mixes_the_rules_of_two_sweeps() {
     let fails =
         |is_new, _, seconds: &[u64]| (seconds.get(2)? - seconds[1] >= if is_new { 10 } else { 2 }).then_some("lost");
     assert_eq!(retry_between(&old, &new, 0, fails).conclusion, Conclusion::Fixed);
+}
+
+#[test]
+fn a_trunks_faults_come_with_the_branch_that_undoes_them_whatever_its_name() {
+    let thaw = |seconds| Fault::new(seconds * SECOND, Action::Thaw { member: 0 });
+    let branch = |name: &str, seconds| Branch { name: name.into(), faults: vec![thaw(seconds)], trunk: 0 };
+    let faults = vec![Fault::new(10 * SECOND, Action::Freeze { member: 0 })];
+    let file = Episode { faults, fork_at_ns: Some(11 * SECOND), sweeps: Vec::new(), ..episode("") };
+    for name in ["back", "renamed"] {
+        let new = Episode { branches: vec![branch(name, 30)], ..file.clone() };
+        // As the file has it, and as a shrink leaves it.
+        for (thawed, time_out, conclusion) in
+            [(30, 40, Conclusion::Fixed), (15, 40, Conclusion::Fixed), (15, 9, Conclusion::StillFails)]
+        {
+            let old = Episode { limit_ns: new.limit_ns - 1, ..file.only_branch(&branch("back", thawed)) };
+            let fails = |is_new, _, seconds: &[u64]| {
+                (seconds.get(1).unwrap_or(&200) - seconds.first()? >= if is_new { time_out } else { 5 })
+                    .then_some("lost")
+            };
+            assert_eq!(retry_between(&old, &new, 0, fails).conclusion, conclusion, "{name} {thawed} {time_out}");
+        }
+    }
 }
