@@ -9,7 +9,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [abandoned-order-undoes-a-later-one](abandoned-order-undoes-a-later-one.md) | An order whose caller had gone could undo a later one | mended |
 | [abort-under-a-dead-leader-counts-as-flaky](abort-under-a-dead-leader-counts-as-flaky.md) | An attempt that a dead leader had aborted made its episode flaky | mended |
 | [adjacent-mappings-crash-guest-kernel](adjacent-mappings-crash-guest-kernel.md) | Two adjacent mappings of one file panicked the guest kernel | mended |
-| [advance-and-logs-give-up-in-a-short-cut](advance-and-logs-give-up-in-a-short-cut.md) | `advance()` and `logs` give up in a short cut | open |
+| [advance-and-logs-give-up-in-a-short-cut](advance-and-logs-give-up-in-a-short-cut.md) | `advance()` and `logs` gave up in a short cut | mended |
 | [advance-beside-a-new-block-passes-its-time](advance-beside-a-new-block-passes-its-time.md) | Python's `advance_to` gave a later time if another thread began a block | mended |
 | [advance-in-a-forward-block-hangs-beside-new-connections](advance-in-a-forward-block-hangs-beside-new-connections.md) | `advance` in a `forward` block hung if a client connected as it ended | mended |
 | [agent-beside-controller-advertises-loopback](agent-beside-controller-advertises-loopback.md) | An agent on the controller's machine gave its peers a loopback address | mended |
@@ -203,8 +203,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | mended |
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
 | [drawn-undoing-ends-a-guests-stop](drawn-undoing-ends-a-guests-stop.md) | The undoing of a drawn stop ended a guest's own | mended |
+| [driver-that-a-term-kills-beside-a-survivor-passes](driver-that-a-term-kills-beside-a-survivor-passes.md) | A driver that a `TERM` kills beside a survivor passes | open |
 | [driver-that-dies-of-a-term-before-tee-passes](driver-that-dies-of-a-term-before-tee-passes.md) | A driver that died of a fault's `TERM` before `\| tee` passed | mended |
-| [driver-that-dies-of-a-term-under-wait-passes](driver-that-dies-of-a-term-under-wait-passes.md) | Drivers that a `TERM` kills under `wait` pass | open |
+| [driver-that-dies-of-a-term-under-wait-passes](driver-that-dies-of-a-term-under-wait-passes.md) | Drivers that a `TERM` killed under `wait` passed | mended |
+| [driver-that-exits-0-for-a-faults-hup-passes](driver-that-exits-0-for-a-faults-hup-passes.md) | A driver that exits with 0 for a fault's `HUP` passes | open |
 | [driver-that-exits-0-for-a-faults-term-passes](driver-that-exits-0-for-a-faults-term-passes.md) | A driver that exited with 0 for a fault's `TERM` passed | mended |
 | [drivers-exec-cuts-output-and-exits-with-0](drivers-exec-cuts-output-and-exits-with-0.md) | A driver's `exec` cut its output and exited with 0 | mended |
 | [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
@@ -237,6 +239,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [episode-that-needs-two-hosts-waits-for-an-empty-one](episode-that-needs-two-hosts-waits-for-an-empty-one.md) | An episode that needs two hosts waited for an empty one | mended |
 | [equal-teams-trunks-evict-each-other-after-every-branch](equal-teams-trunks-evict-each-other-after-every-branch.md) | Equal teams' trunks evicted each other after nearly every branch | mended |
 | [equal-writes-wait-for-delayed-acks](equal-writes-wait-for-delayed-acks.md) | Equal writes waited for delayed acknowledgements | mended |
+| [errors-that-wrap-other-causes-are-one-in-tap](errors-that-wrap-other-causes-are-one-in-tap.md) | Errors that wrap other causes are one failure in Node.js's TAP | open |
 | [etcd-does-not-take-a-member-back](etcd-does-not-take-a-member-back.md) | The fault check fails by chance, since its own backup breaks etcd | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
 | [even-clock-stops-fips-programs](even-clock-stops-fips-programs.md) | Go in FIPS mode panicked, since the clock's steps never varied | mended |
@@ -246,6 +249,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [exec-drops-output-after-a-childs-silence](exec-drops-output-after-a-childs-silence.md) | `exec` exits with 0 and drops what a child writes after a silence | mended |
 | [exec-drops-output-that-goes-through-tee](exec-drops-output-that-goes-through-tee.md) | `exec` dropped output that went through `tee` | mended |
 | [exec-exits-0-with-its-output-cut](exec-exits-0-with-its-output-cut.md) | `exec` exited 0 with its output cut | mended |
+| [exec-fails-if-its-daemon-shares-a-silent-filter](exec-fails-if-its-daemon-shares-a-silent-filter.md) | `exec` fails if its daemon shares a silent filter | open |
 | [exec-from-two-shared-volumes-fails-the-cluster](exec-from-two-shared-volumes-fails-the-cluster.md) | An exec from two shared volumes failed the cluster | mended |
 | [exec-hangs-on-a-cluster-paused-after-its-exit](exec-hangs-on-a-cluster-paused-after-its-exit.md) | `exec` waited on a cluster that was paused after its command's exit | mended |
 | [exec-hangs-on-a-member-frozen-after-its-exit](exec-hangs-on-a-member-frozen-after-its-exit.md) | `exec` hung on a member that was frozen after the command's exit | mended |
@@ -299,7 +303,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
 | [file-mounted-twice-splits-in-two](file-mounted-twice-splits-in-two.md) | A file that was mounted twice split in two | mended |
-| [file-that-a-dependency-replaces-is-mounted-old](file-that-a-dependency-replaces-is-mounted-old.md) | A file that a dependency replaces is mounted as it was | open |
+| [file-that-a-dependency-replaces-is-mounted-old](file-that-a-dependency-replaces-is-mounted-old.md) | What a dependency replaced was mounted as it was | mended |
 | [file-that-began-in-files-never-meets-a-read-fault](file-that-began-in-files-never-meets-a-read-fault.md) | A file that began in `files` or an image never met a fault of reads | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
 | [files-restart-is-taken-for-anothers-undoing](files-restart-is-taken-for-anothers-undoing.md) | A file's `restart` was dropped as the undoing of another's fault | mended |
@@ -340,7 +344,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [free-computing-counts-no-page-of-code](free-computing-counts-no-page-of-code.md) | With free computing, code is in no figure of memory | open |
 | [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file were in no figure | mended |
 | [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
-| [free-computing-misses-a-grown-mapping](free-computing-misses-a-grown-mapping.md) | With free computing, loads from a grown mapping are in no figure | open |
+| [free-computing-misses-a-grown-mapping](free-computing-misses-a-grown-mapping.md) | With free computing, loads from a grown mapping were in no figure | mended |
 | [free-computing-shows-a-stale-resident-size](free-computing-shows-a-stale-resident-size.md) | With free computing, a resident size was stale | mended |
 | [free-kubeadm-boots-differ](free-kubeadm-boots-differ.md) | With free computing, one seed gave each kubeadm boot another digest | mended |
 | [free-wait-that-counts-its-rounds-differs](free-wait-that-counts-its-rounds-differs.md) | With free computing, a wait that counts its rounds gives another digest each time | open |
@@ -469,7 +473,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-cancel-makes-an-untested-sweep-pass](late-cancel-makes-an-untested-sweep-pass.md) | A late `cancel` made a pass of a sweep whose faults never acted | mended |
 | [late-ending-brings-a-cluster-back](late-ending-brings-a-cluster-back.md) | An ending that the object store took in late brought a deleted cluster back | mended |
 | [late-hold-undoes-a-pause](late-hold-undoes-a-pause.md) | A hold with `run` that came late ran a cluster that had been paused since | mended |
-| [late-kill-for-memory-takes-a-second-process](late-kill-for-memory-takes-a-second-process.md) | A late kill for memory takes a second process | open |
+| [late-kill-for-memory-takes-a-second-process](late-kill-for-memory-takes-a-second-process.md) | A late kill for memory took a second process | mended |
 | [late-log-after-pre-upgrade-backup-drops-a-batch](late-log-after-pre-upgrade-backup-drops-a-batch.md) | A late log replaced what a backup from before the upgrade had accepted | mended |
 | [late-mount-at-upgrade-strands-an-accepted-batch](late-mount-at-upgrade-strands-an-accepted-batch.md) | A late mount at the first start after an upgrade hid an accepted batch | mended |
 | [late-mount-goes-unseen-if-a-controller-exports-the-folder](late-mount-goes-unseen-if-a-controller-exports-the-folder.md) | A late mount went unseen if one controller had the objects on its own disk | mended |
@@ -547,10 +551,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
 | [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
-| [middle-exception-of-a-chain-is-dropped](middle-exception-of-a-chain-is-dropped.md) | The middle exception of a chain is dropped | open |
+| [middle-exception-of-a-chain-is-dropped](middle-exception-of-a-chain-is-dropped.md) | The middle exception of a chain was dropped | mended |
 | [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | mended |
+| [mlock-takes-any-amount-of-the-hosts-memory](mlock-takes-any-amount-of-the-hosts-memory.md) | One `mlock` took any amount of the host's memory | mended |
 | [mount-at-run-hides-stop-faults](mount-at-run-hides-stop-faults.md) | A mount at `/run` hid `$ANTITHESIS_STOP_FAULTS` | mended |
 | [mount-at-var-run-hides-secrets](mount-at-var-run-hides-secrets.md) | A mount at `/var/run` hid a service's secrets | mended |
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
@@ -605,7 +610,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [operators-batch-for-a-team-is-called-damaged](operators-batch-for-a-team-is-called-damaged.md) | The operator's batch for a team was called damaged | mended |
 | [operators-open-requests-stop-every-teams-runs](operators-open-requests-stop-every-teams-runs.md) | The operator's open requests stopped every team's runs | mended |
 | [orders-say-that-a-starting-cluster-has-ended](orders-say-that-a-starting-cluster-has-ended.md) | Orders said that a starting cluster had ended | mended |
-| [other-assert-of-an-unchanged-driver-is-not-new](other-assert-of-an-unchanged-driver-is-not-new.md) | Another bare assertion of one file was not new | open |
+| [other-assert-of-an-edited-driver-is-not-new](other-assert-of-an-edited-driver-is-not-new.md) | Another bare assertion of an edited program is not new | open |
+| [other-assert-of-an-unchanged-driver-is-not-new](other-assert-of-an-unchanged-driver-is-not-new.md) | Another bare assertion of one file was not new | mended |
 | [other-group-starves-a-nicer-thread](other-group-starves-a-nicer-thread.md) | Another group's waiting thread starved a nicer thread | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
 | [other-users-can-read-and-supply-a-shelfs-trunks](other-users-can-read-and-supply-a-shelfs-trunks.md) | Other users could read and supply the trunks on an open shelf | mended |
@@ -653,6 +659,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [polling-writer-waits-for-its-own-tail](polling-writer-waits-for-its-own-tail.md) | A writer that used `MSG_MORE` and polled waited for its own tail over loopback | mended |
 | [port-bound-after-a-refusal-is-lost](port-bound-after-a-refusal-is-lost.md) | A port that was bound after a refused `connect` was lost | mended |
 | [posix-timer-loses-its-phase](posix-timer-loses-its-phase.md) | A periodic absolute timer lost its phase | mended |
+| [post-start-hooks-output-is-dropped](post-start-hooks-output-is-dropped.md) | A `post_start` hook's output is dropped | open |
 | [post-start-runs-again-at-each-restart](post-start-runs-again-at-each-restart.md) | `post_start` hooks ran again at each restart | mended |
 | [power-loss-after-a-freeze-spares-a-shared-volume-and-passes](power-loss-after-a-freeze-spares-a-shared-volume-and-passes.md) | A power loss after a freeze spared a shared volume, and passed | mended |
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
@@ -692,6 +699,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-passes-over-an-unfinished-assertion](pytest-passes-over-an-unfinished-assertion.md) | A pytest test passed over an unfinished assertion | mended |
 | [pytest-pauses-a-cluster-under-a-fixtures-forward](pytest-pauses-a-cluster-under-a-fixtures-forward.md) | pytest paused a cluster under a fixture's `forward` | mended |
 | [pytest-runs-a-sound-test-into-the-default-duration](pytest-runs-a-sound-test-into-the-default-duration.md) | pytest ran a sound test into the default duration, and failed it | mended |
+| [pytest-runs-into-later-planned-faults](pytest-runs-into-later-planned-faults.md) | A pytest test runs into later planned faults | open |
 | [pytest-runs-other-files-for-a-linked-episode](pytest-runs-other-files-for-a-linked-episode.md) | pytest ran other files for a linked episode | mended |
 | [pytest-skip-or-xfail-hides-a-crash](pytest-skip-or-xfail-hides-a-crash.md) | A skip or an `xfail` hid a crash | mended |
 | [pytest-still-passes-some-broken-assertions](pytest-still-passes-some-broken-assertions.md) | pytest passed a child's copy, and an assertion that broke again | mended |
@@ -727,6 +735,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-wait-never-resumes-after-a-cut](python-wait-never-resumes-after-a-cut.md) | Python's `wait()` never resumed a cluster after a cut | mended |
 | [python-workers-get-each-others-verdicts](python-workers-get-each-others-verdicts.md) | Forked Python workers got each other's verdicts | mended |
 | [queued-sweep-of-the-last-release-owes-more-after-the-upgrade](queued-sweep-of-the-last-release-owes-more-after-the-upgrade.md) | A sweep that the last release had queued owed more after the upgrade | mended |
+| [quiet-spell-leaves-a-clock-stepped](quiet-spell-leaves-a-clock-stepped.md) | A quiet spell leaves a clock stepped | open |
 | [race-window-with-no-counted-call-shows-less](race-window-with-no-counted-call-shows-less.md) | In a large program, a race window with no counted call may show less often | mended |
 | [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | mended |
 | [raised-weight-keeps-its-old-debt](raised-weight-keeps-its-old-debt.md) | A group or thread whose weight was raised kept the debt from its old weight | mended |
@@ -809,7 +818,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-into-a-new-place-brings-a-revoked-token-back](restore-into-a-new-place-brings-a-revoked-token-back.md) | A restore into a new place brought a revoked token back | mended |
 | [restore-is-refused-after-a-start-on-empty-stores](restore-is-refused-after-a-start-on-empty-stores.md) | A restore was refused if a controller had run on the empty stores first | mended |
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
-| [restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass](restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass.md) | A restore keeps the old places of a spread cluster | open |
+| [restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass](restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass.md) | A restore kept the old places of a spread cluster | mended |
 | [restore-of-a-copy-from-mid-restore-exits-0-and-is-refused](restore-of-a-copy-from-mid-restore-exits-0-and-is-refused.md) | A restore of a copy from within another exited with 0, and was refused | mended |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
@@ -847,7 +856,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
-| [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` runs a trunk's faults without their branch | open |
+| [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` ran a trunk's faults without their branch | mended |
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
 | [retry-says-fixed-of-a-raised-time-out](retry-says-fixed-of-a-raised-time-out.md) | `retry` said `fixed` of a raised time-out | mended |
@@ -879,6 +888,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-of-the-last-release-fails-on-an-upgraded-farm](run-of-the-last-release-fails-on-an-upgraded-farm.md) | The upgrade steps left callers for last, though old ones cannot collect | manual corrected |
 | [run-passes-though-no-driver-ran](run-passes-though-no-driver-ran.md) | A run passed though no driver ran | mended |
 | [run-passes-with-only-an-anytime-that-never-ends](run-passes-with-only-an-anytime-that-never-ends.md) | A run passed with only an `anytime_` command that never ended | mended |
+| [run-past-its-verdict-fails-a-sound-system](run-past-its-verdict-fails-a-sound-system.md) | A run that went past its verdict failed a sound system | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
 | [run-takes-verdicts-of-another-batch](run-takes-verdicts-of-another-batch.md) | `run` took the verdicts of a later batch of the same name | mended |
 | [run-that-waits-over-a-restore-misses-a-failure](run-that-waits-over-a-restore-misses-a-failure.md) | A `run` that waited over a restore missed a failure | mended |
@@ -921,7 +931,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-crash-gives-no-notice](second-crash-gives-no-notice.md) | A second `crash` did nothing, and did not say so | mended |
 | [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | mended |
 | [second-restore-reuses-the-gap-and-drops-a-batch](second-restore-reuses-the-gap-and-drops-a-batch.md) | A second restore of one backup reused the first one's numbers | mended |
-| [second-start-has-an-old-peak-and-other-ids](second-start-has-an-old-peak-and-other-ids.md) | A service's second start has an old peak, and other ids after a hook | open |
+| [second-start-has-an-old-peak-and-other-ids](second-start-has-an-old-peak-and-other-ids.md) | A service's second start had an old peak, and other ids after a hook | mended |
 | [second-try-at-an-upgrade-stops-the-farm](second-try-at-an-upgrade-stops-the-farm.md) | The runbook's way to undo an upgrade stopped the next one | mended |
 | [second-upgrade-drops-verdicts-of-a-running-batch](second-upgrade-drops-verdicts-of-a-running-batch.md) | A second upgrade dropped the verdicts of a running batch | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
@@ -1021,6 +1031,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stack-that-was-only-read-is-taken-back](stack-that-was-only-read-is-taken-back.md) | Stack that a program had only read was taken back under `RLIMIT_AS` | mended |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
 | [stale-note-in-the-home-hides-the-one-in-var-tmp](stale-note-in-the-home-hides-the-one-in-var-tmp.md) | A stale note in the home hid the one in `/var/tmp` | mended |
+| [stalled-downloads-exhaust-a-controllers-memory](stalled-downloads-exhaust-a-controllers-memory.md) | One team's stalled downloads could exhaust a controller's memory | mended |
 | [stalled-downloads-fill-an-agents-disk](stalled-downloads-fill-an-agents-disk.md) | One team's stalled downloads filled an agent's disk | mended |
 | [stalled-leader-behind-a-balancer-hangs-commands](stalled-leader-behind-a-balancer-hangs-commands.md) | A leader that stalled behind a balancer hung commands | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
@@ -1033,6 +1044,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blamed its caller if the only host that fitted was drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | mended |
+| [started-cluster-passes-though-a-freeze-kept-a-member-from-running](started-cluster-passes-though-a-freeze-kept-a-member-from-running.md) | A started cluster passed though a freeze had kept a member from running | mended |
 | [starting-anew-before-a-restore-brings-a-revoked-token-back](starting-anew-before-a-restore-brings-a-revoked-token-back.md) | Starting anew before a restore brought a revoked token back | mended |
 | [starting-cluster-is-said-to-have-ended](starting-cluster-is-said-to-have-ended.md) | A starting cluster was said to have ended | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | open |
@@ -1179,7 +1191,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wild-stack-index-does-not-crash](wild-stack-index-does-not-crash.md) | A bad index into the stack landed in the guest kernel's heap | mended |
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |
 | [wipe-of-a-service-that-shares-its-log-is-owed](wipe-of-a-service-that-shares-its-log-is-owed.md) | A `wipe` of a service that shares only its log was owed | mended |
-| [wipe-that-spares-a-folder-tested-by-mkdir-passes](wipe-that-spares-a-folder-tested-by-mkdir-passes.md) | A wipe that spares a folder that `mkdir` tests passes | open |
+| [wipe-that-spares-a-folder-tested-by-mkdir-passes](wipe-that-spares-a-folder-tested-by-mkdir-passes.md) | A wipe that spared a folder that `mkdir` tested passed | mended |
 | [wipe-that-spares-a-shared-volume-passes](wipe-that-spares-a-shared-volume-passes.md) | A `wipe` that spared a shared volume passed | mended |
 | [wipe-that-spares-a-tested-folder-passes](wipe-that-spares-a-tested-folder-passes.md) | A `wipe` passed that spared a folder which its service tests for | mended |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |
