@@ -126,6 +126,8 @@ impl<'a> Hosts<'a> {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
                         link.send(ToAgent::Abort(id));
                     }
+                    // Since a backup, it may have left this host and come back to a new agent.
+                    farm.unfound.retain(|(missing, host, _)| *missing != id || *host != name);
                     self.check_order(farm, id);
                     self.leader.part_changed(farm, &name, id, state);
                 }

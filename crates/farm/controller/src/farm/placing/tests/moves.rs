@@ -407,3 +407,23 @@ async fn a_cluster_that_a_restored_farm_is_looking_for_has_no_status() {
     };
     assert_eq!(stores.term(usize::MAX, work).await, Some(Err(ErrorKind::Unavailable)));
 }
+
+#[tokio::test]
+async fn a_restored_farm_keeps_a_cluster_that_has_come_back_to_a_new_agent_of_its_host() {
+    let stores = Stores::new();
+    let begin = async |leader: &Arc<Leader>| {
+        let mut old = FakeAgent::join(leader, "a");
+        [start(leader, &mut old, 0).await, start(leader, &mut old, 0).await]
+    };
+    let [back, gone] = placing(&stores, begin).await;
+    let work = async |leader: &Arc<Leader>| {
+        leader.farm().is_restored = true;
+        let agent = lockstep_api::link::Agent { incarnation: 2, ..FakeAgent::describe("a") };
+        let mut new = FakeAgent::join_as(leader, agent, vec![(back, PartState::Paused)]).unwrap();
+        assert!(new.post_heartbeat());
+        tokio::time::pause();
+        let _ = tokio::time::timeout(Duration::from_secs(12), Hosts::of(leader).keep_watching_leases()).await;
+        [back, gone].map(|id| leader.farm().clusters.get(&id).is_some_and(|cluster| cluster.loss.is_none()))
+    };
+    assert_eq!(stores.term(usize::MAX, work).await, Some([true, false]));
+}
