@@ -344,6 +344,41 @@ def test_a_crash_loop_counts_once_the_faults_are_undone(pytester: pytest.Pyteste
     result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*", "FAILED*/lock*"])
 
 
+def test_a_recovery_is_awaited_only_once_a_fixtures_hold_has_ended(pytester: pytest.Pytester) -> None:
+    write_service(pytester, "exit 1")
+    pytester.makepyfile("""
+        import pytest
+
+        @pytest.fixture
+        def held(cluster):
+            with cluster.hold():
+                yield
+
+        @pytest.mark.episode("c.yaml", images="images", until=1)
+        def test_it(held): pass
+    """)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(passed=1, errors=1)
+    result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*"])
+
+
+def test_a_testcase_that_skips_itself_hides_no_crash(pytester: pytest.Pytester) -> None:
+    pytester.makefile(".toml", e="member = [{name = 'm', command = ['sh', '-c', 'sleep 2; false']}]")
+    pytester.makepyfile("""
+        import pytest, unittest
+
+        @pytest.mark.episode("e.toml")
+        class TestIt(unittest.TestCase):
+            @pytest.fixture(autouse=True)
+            def run_it(self, cluster): cluster.advance(5)
+            def test_skips(self): self.skipTest("why not")
+            @unittest.expectedFailure
+            def test_expects_another(self): self.fail()
+            def test_plain(self): pass
+    """)
+    pytester.runpytest_subprocess().assert_outcomes(skipped=1, xfailed=1, failed=1, errors=2)
+
+
 LAZY = """
 import pytest
 

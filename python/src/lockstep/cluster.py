@@ -99,13 +99,17 @@ class Cluster:
         self._connection.watches.tell(self.id, report)
         return report
 
-    def _record(self, *, is_last: bool = False) -> Any:
-        """For the last, it first runs on until a command's last act has shown, and no service is failing."""
+    def _record(self, *, is_last: bool = False, may_put_off: bool = False) -> Any:
+        """For the last, it first runs on until a command's last act has shown, and no service is failing.
+
+        Under a hold the latter may take real minutes, so it can be left to a later reading.
+        """
         if is_last and self._has_just_run_a_command:
             self._run_on(_LAST_ACT_NS)
         record = self._connection.call("GET", f"{self._path}/record")
         steps = iter(range(_RECOVERY_STEPS))
-        while is_last and record.get("unrecovered") and not record["first_failure"]:
+        awaits_recovery = is_last and not (may_put_off and self._holds())
+        while awaits_recovery and record.get("unrecovered") and not record["first_failure"]:
             service, undoings = record["unrecovered"]
             if next(steps, None) is not None and self._run_on(_RECOVERY_STEP_NS, undoings):
                 # A fault that is undone here was not the test's to miss.

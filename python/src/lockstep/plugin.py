@@ -22,6 +22,8 @@ _WATCHES = pytest.StashKey[Watches]()
 _FARMS = pytest.StashKey[weakref.WeakSet[Farm]]()
 # The test is reported as failed, or its clusters' failure is the one that it expects.
 _HAS_FAILED = pytest.StashKey[bool]()
+# What the check after the test's body raised.
+_FINDING = pytest.StashKey[BaseException]()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -184,7 +186,7 @@ def _end_watch(item: pytest.Item) -> None:
     # It may have been skipped or have failed as expected, and other fixtures may have run its clusters since.
     with contextlib.closing(item.stash[_WATCHES]):
         if not item.stash[_HAS_FAILED]:
-            _judge_all(item)
+            _judge_all(item, is_final=True)
 
 
 @pytest.fixture
@@ -197,20 +199,20 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boots: _Boots, _lockstep_w
         yield fork
 
 
-def _judge_all(item: pytest.Item) -> None:
+def _judge_all(item: pytest.Item, *, is_final: bool) -> None:
     own = item.stash.get(_CLUSTER, None)
     item.stash[_HAS_FAILED] = True
     for id, watch in item.stash[_WATCHES].gather().items():
-        _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", watch)
+        _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", watch, is_final)
     item.stash[_HAS_FAILED] = False
 
 
-def _judge(name: str, watch: Watch) -> None:
+def _judge(name: str, watch: Watch, is_final: bool) -> None:
     """Fails the test unless a cluster is known to have done nothing wrong that the test was not told of."""
     if watch.is_over:
         return
     try:
-        untold = watch.untold()
+        untold = watch.untold(is_final=is_final)
     except LockstepError as error:
         raise pytest.fail.Exception(f"{name} could not be checked: {error}", pytrace=False) from None
     advice = "a test that expects that calls wait() in its body, or remove()"
@@ -232,14 +234,23 @@ def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
         yield
     finally:
         watches.is_listening = False
-    if watches.all:
-        _judge_all(item)
+    try:
+        if watches.all:
+            _judge_all(item, is_final=False)
+    except BaseException as finding:
+        item.stash[_FINDING] = finding
+        raise
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+def pytest_runtest_makereport(
+    item: pytest.Item, call: pytest.CallInfo[None]
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
     """Shows the cluster's last lines under a failed test."""
     report = yield
+    # A `TestCase` keeps its skip or its expected failure until now, and that then takes the finding's place.
+    if call.when == "call" and call.excinfo and item.stash.get(_FINDING, call.excinfo.value) is not call.excinfo.value:
+        item.stash[_HAS_FAILED] = False
     if report.failed:
         item.stash[_HAS_FAILED] = True
     if report.failed and report.when == "call" and _CLUSTER in item.stash:

@@ -74,10 +74,10 @@ class Watch:
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_read": None}
 
-    def untold(self) -> Findings:
+    def untold(self, *, is_final: bool) -> Findings:
         if isinstance(self._last, LockstepError):
             raise self._last
-        found = copy.copy(self._last) or Findings(self._read(is_last=True))
+        found = copy.copy(self._last) or Findings(self._read(is_last=True, may_put_off=not is_final))
         if self._past and self._past.is_unknown and found.reasons[:1] == self._past.reasons[:1]:
             found.is_unknown = False
         past = self._past.broken if self._past else {}
