@@ -318,6 +318,19 @@ fn sendfile_mkdir_and_fallocate_are_requests_for_a_shared_volume() {
 }
 
 #[test]
+fn a_shared_file_that_a_cache_would_have_evades_no_fault() {
+    let script = "cat /v/x; sleep 9; cat /v/x; wc /v/x; echo > /own; sync /own; sleep 1d";
+    let other = service("sleep 1d", json!({"volumes": ["./v:/v"]}));
+    let scratch = project(json!({"db": setting_up(script, json!({"volumes": ["./v:/v:ro"]})), "other": other}), &[]);
+    let stall = "{at = '5s', disk = {member = 'db', stall = true}}";
+    scratch.write("v/x", "1").ends(&format!("duration = '20s'\nfault = [{stall}]"), "pass", "").ends(
+        &format!("duration = '30s'\nfault = [{stall}, {{at = '6s', restart = 'db'}}]"),
+        "incomplete",
+        "requests for a shared volume",
+    );
+}
+
+#[test]
 fn a_synchronous_write_to_a_shared_volume_flushes_only_itself() {
     for (first, outcome, words) in [("oflag=dsync", "pass", ""), ("", "incomplete", "not flushed to a shared volume")] {
         let dd = "/dd if=/dev/zero of=/v/x bs=4096 count=1 conv=notrunc";

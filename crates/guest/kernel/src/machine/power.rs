@@ -53,6 +53,7 @@ pub(super) fn switch_on(boot: Boot) {
     fs::power_on();
     ns::power_on();
     vfs::follow::power_on();
+    vfs::shared::reading::forget();
     super::service::power_on();
     if !self::boot().service.is_held {
         command::start();

@@ -68,17 +68,12 @@ pub fn await_current(open: &OpenFile) -> Result<()> {
 
 /// Comes before the kernel reads from any kind of file for a program, so that a disk's faults meet that too.
 pub fn await_faulty_disk(open: &OpenFile, offset: Option<u64>, len: usize) -> Result<()> {
-    if machine::are_reads_sound() {
-        return Ok(());
-    }
     let Some(handle) = open.downcast::<Handle>() else { return Ok(()) };
     let start = offset.unwrap_or(handle.position.get());
-    let file = handle.inode().regular().filter(|file| start < file.size() && len > 0);
-    if file.is_some() && handle.inode().volume.is_shared() {
-        machine::note_shared_use(lockstep_device::DiskRequest::Read);
-    }
-    let file = file.filter(|_| handle.inode().volume.is_disk());
-    file.map_or(Ok(()), |file| file.fetch(&(start..start.saturating_add(len as u64).min(file.size()))))
+    let Some(file) = handle.inode().regular().filter(|file| start < file.size() && len > 0) else { return Ok(()) };
+    let range = start..start.saturating_add(len as u64).min(file.size());
+    handle.note_shared_read(open, &range);
+    if machine::are_reads_sound() || !handle.inode().volume.is_disk() { Ok(()) } else { file.fetch(&range) }
 }
 
 impl Handle {
@@ -115,11 +110,18 @@ impl Handle {
         if is_direct && !is_whole() { Err(Errno::EINVAL) } else { Ok(is_direct) }
     }
 
+    #[inline]
+    fn note_shared_read(&self, open: &OpenFile, range: &Range<u64>) {
+        if self.inode().volume.is_shared() {
+            shared::reading::note_read(self.path.as_last_seen(), range, open.has_flag(O_DIRECT));
+        }
+    }
+
     /// Waits for what a read needs from the disk. The kernel's own reads do not, since their callers may not block.
     fn await_pages(&self, file: &Regular, open: &OpenFile, start: u64, to: &Writer) -> Result<()> {
         let range = start..start.saturating_add(to.remaining() as u64).min(file.size());
-        if !range.is_empty() && to.is_user() && self.inode().volume.is_shared() {
-            machine::note_shared_use(lockstep_device::DiskRequest::Read);
+        if !range.is_empty() && to.is_user() {
+            self.note_shared_read(open, &range);
         }
         if range.is_empty() || !self.inode().volume.is_disk() {
             return Ok(());

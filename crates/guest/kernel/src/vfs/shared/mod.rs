@@ -10,6 +10,7 @@ mod guard;
 mod lease;
 mod mapped;
 mod mirror;
+pub mod reading;
 mod unflushed;
 mod uses;
 pub mod wiping;
