@@ -77,3 +77,17 @@ That fits c1f87cd0, since which a cluster whose computing is charged keeps to on
 | the empty loop | 15 | 0.067 (0.061–0.086) | 0.087 (0.065–0.095) | 20 ms slower. The median is worse in each pair, but the ranges overlap |
 
 A turn took 354 s (347–376) of the VM's CPU time with the new commit, against 955 s (610–1,010). The empty loop's 20 ms were not traced, and no suite that fills the cores was run.
+
+## The whole suite at d00713dd
+
+9b1f49ad (old) and d00713dd (new) took three turns each at `benches/suite.py --seed 13`: all 96 files, on all 32 cores of the same kind of VM, with nothing beside them. All 576 verdicts were right, and no attempt was lost.
+
+| | old | new |
+|---|---|---|
+| episodes an hour | 1,041, 1,349, 1,382 | 1,269, 1,283, 1,301 |
+| the VM's CPU time, seconds | 10,044, 7,737, 7,654 | 8,051, 8,006, 7,970 |
+| cores busy | 96, 94, 96% | 92, 93, 94% |
+| waits for the VM's host, seconds | 120, 1, 1 | 1, 1, 1 |
+
+The old commit's first run waited for its host. In the other two rounds the new one gave **5% and 6% fewer episodes an hour**, for 4% more CPU time.
+So most of the 14% that three files lose does not show when the cores are full, which fits its cause being cores that a cluster no longer uses.
