@@ -52,6 +52,20 @@ at an unfair time, and only now and then, can get `still_fails`. Its folder then
 
 The leases' true fix still gives `fixed`, with 26 to 0. It took 168 s on three crowded cores in a debug build, against the 50 s above, which was not measured again.
 
+## Bursts
+
+Even times miss a bug that is open for less than the gap between them. But a silent bug still opens with some work, and each record has [a timeline](../docs/internals/results.md#timelines) of when its members ran.
+
+| option | outcome |
+|---|---|
+| More even times | `--runs 500` found a bug that is open for 0.2 s of 150, in one run of the 500 |
+| Aim at each flush | Not built. A record has only their count, and many bugs need none |
+| Read the timeline of a run that has the faults | Rejected on paper. A restart may end the work that was to come |
+| Four trials each make a run without the faults, and move them to the middle and the end of two of the busiest buckets of the first fault's members | Chosen. With `--runs 4` it found that bug at 7 of 7 times, and the code before it at none |
+
+These shifts are judged as any other. Without a `fork_at`, the first 32nd of the faults' time is left out, since a boot is busier than all else.
+It costs at most 20 runs, and the old programs' control of any that fails. A bug that is open for half a bucket, which is a 1,024th to a 2,048th of the run, is met if its work is among the eight busiest.
+
 ## Margins
 
 A driver may count on quiet during its set-up and its last check, and few files say so. Leaving those times out gave `fixed` for a bug that had moved there.

@@ -6,6 +6,7 @@
 //! That the old programs fail shows that the aim is good for them, and not that it is for the new ones. So a trial of those
 //! goes on with every other plan that the faults could have, and passes only if all of them do.
 
+mod bursts;
 mod cues;
 mod margins;
 mod shifts;
@@ -228,6 +229,8 @@ impl Retry {
             }
             if number % 2 == 1 && self.target.is_whole(&trial.aimed) {
                 trial.shifts = self.times.shifts(&side.episode, &run, number / 2, self.runs[0]);
+                let is_timed = !record.timeline.busy_ns.is_empty();
+                trial.shifts.extend(shifts::survey(&run, number / 2).filter(|_| is_timed));
             }
         }
         if has_failed && has_ended && self.hear_of_failures(number, &mut trial, &run, record, unmuted()) {
@@ -263,6 +266,10 @@ impl Retry {
     /// Only the failure in question counts in such a run.
     fn hear_of_shift(&mut self, number: u32, mut trial: Trial, run: Run, record: &Record) {
         let Some(mut shift) = trial.shifts.pop() else { return };
+        if let Some(aimed) = &shift.surveys {
+            trial.shifts.extend(self.times.at_bursts(&self.sides[1].episode, aimed, record, number / 2));
+            return self.shift_or_end(number, trial);
+        }
         let (new, all) = (&mut self.sides[1], failure::all(record));
         let wanted = || self.also.iter().chain([&self.failure]);
         let is_it = |own: &&FailureKind| {

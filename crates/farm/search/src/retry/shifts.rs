@@ -3,7 +3,7 @@
 //! A correct program may fail under faults at times that no sweep allows. So such a failure is only known to be the bug if the
 //! old programs pass the same plan.
 
-use super::margins::Margin;
+use super::{bursts, margins::Margin};
 use crate::{
     edits,
     explore::Rules,
@@ -12,12 +12,16 @@ use crate::{
 use itertools::Itertools;
 use lockstep_api::FailureKind;
 use lockstep_episode::{Action, Branch, Episode, Fault, Span, Sweep, SweepAction};
+use lockstep_record::Record;
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
 
 /// A retry tries at least so many times, and each of its trials so many.
 const OF_A_RETRY: u32 = 32;
 const OF_A_TRIAL: u32 = 2;
+/// So many trials look for bursts of work, and each tries so many of them.
+const SURVEYS: u32 = 4;
+const BURSTS_OF_A_SURVEY: usize = 2;
 /// A fault of a link is drawn with its other end, which must come out as it was.
 const MOST_DRAWS: usize = 256;
 
@@ -31,6 +35,25 @@ pub struct Shift {
     pub margin: Option<Margin>,
     /// The new programs have failed with it, and now the old ones get it.
     pub failed: Option<(Run, FailureKind)>,
+    /// It lacks the faults of that run, and only shows when members work.
+    #[serde(default)]
+    pub surveys: Option<Run>,
+}
+
+impl Shift {
+    /// An allowed plan, which is the same as a run's until some time.
+    fn of(plan: Plan, run: &Run, until_ns: u64) -> Self {
+        Self { plan, follow: run.follow_until(until_ns), is_allowed: true, margin: None, failed: None, surveys: None }
+    }
+}
+
+/// A run without the faults that may move, if the `nth` trial is to make one.
+pub fn survey(run: &Run, nth: u32) -> Option<Shift> {
+    let [first_ns, _] = extent_ns(&run.plan, 0).filter(|_| nth < SURVEYS)?;
+    let (mut plan, drawn) = (run.plan.clone(), has_drawn(&run.plan));
+    plan.spans.retain(|span| span.start.drawn != drawn);
+    plan.forks.iter_mut().filter(|fork| fork.at_ns >= first_ns).for_each(|fork| fork.after_faults = 0);
+    Some(Shift { surveys: Some(run.clone()), ..Shift::of(plan, run, first_ns) })
 }
 
 /// A plan in which some faults began at one time, and now begin and end at others.
@@ -100,15 +123,48 @@ impl Times {
         self.sweeps.iter().filter(|sweep| !sweep.actions.is_empty()).map(|sweep| (sweep, window(sweep))).collect()
     }
 
+    /// When faults are surely over. A run's last quarter may be left to the driver's checks.
+    fn until_ns(&self, run: &Run, windows_ns: &[(&Sweep, [u64; 2])]) -> u64 {
+        let quiet_ns = run.end_ns - run.end_ns.saturating_sub(self.fork_at_ns.unwrap_or(0)) / 4;
+        let reaches_ns = windows_ns.iter().map(|(_, window)| window[1]).filter(|_| has_drawn(&run.plan));
+        reaches_ns.fold(quiet_ns, u64::max).min(run.end_ns)
+    }
+
+    fn judged(&self, episode: &Episode, run: &Run, Moved { plan, old_ns, new_ns, end_ns }: Moved) -> Shift {
+        let windows_ns = self.windows_ns(episode, run.end_ns);
+        Shift {
+            is_allowed: windows_ns.iter().any(|rules| could_be_drawn(&plan, rules, episode)),
+            margin: match end_ns >= self.until_ns(run, &windows_ns) {
+                true => Some(Margin::Last { depth_ns: run.end_ns - end_ns }),
+                false => (self.fork_at_ns.is_none() && new_ns < old_ns).then_some(Margin::First { depth_ns: new_ns }),
+            },
+            ..Shift::of(plan, run, old_ns.min(new_ns))
+        }
+    }
+
+    /// The `nth` trial's shifts of a run's faults to where the first one's members were busiest in its [`survey`].
+    pub fn at_bursts(&self, episode: &Episode, run: &Run, survey: &Record, nth: u32) -> Vec<Shift> {
+        let first = run.plan.spans.iter().find(|span| span.start.drawn == has_drawn(&run.plan));
+        let Some((first, [old_ns, end_ns])) = first.zip(extent_ns(&run.plan, 0)) else { return Vec::new() };
+        let until_ns = self.until_ns(run, &self.windows_ns(episode, run.end_ns));
+        let (length_ns, setup_ns) = (end_ns - old_ns, survey.setup_ns.filter(|_| episode.after_setup).unwrap_or(0));
+        // A boot is busier than all else, and no other shift comes so near to it.
+        let from_ns = self.fork_at_ns.unwrap_or(until_ns / u64::from(OF_A_RETRY));
+        let within_ns = setup_ns + from_ns..setup_ns + until_ns.saturating_sub(length_ns);
+        let members = first.start.action.members();
+        let bursts = bursts::times_ns(&survey.timeline, &members, &within_ns);
+        let to =
+            |new_ns| Moved { plan: moved(&run.plan, 0, old_ns, new_ns), old_ns, new_ns, end_ns: new_ns + length_ns };
+        let own = bursts.skip(nth as usize * BURSTS_OF_A_SURVEY).take(BURSTS_OF_A_SURVEY);
+        own.flatten().map(|at_ns| self.judged(episode, run, to(at_ns - setup_ns))).collect()
+    }
+
     /// The shifts of the `nth` of at least so many trials, from a run of `episode` that had all its faults.
     pub fn shifts(&self, episode: &Episode, run: &Run, nth: u32, trials: u32) -> Vec<Shift> {
         let (spans, count) = (&run.plan.spans, OF_A_RETRY.div_ceil(trials).max(OF_A_TRIAL));
         let turns = |part: u32| nth * count / part..(nth + 1) * count / part;
         let (from_ns, windows_ns) = (self.fork_at_ns.unwrap_or(0), self.windows_ns(episode, run.end_ns));
-        // The last quarter may be left to the driver's checks.
-        let quiet_ns = run.end_ns - run.end_ns.saturating_sub(from_ns) / 4;
-        let reaches_ns = windows_ns.iter().map(|(_, window)| window[1]).filter(|_| has_drawn(&run.plan));
-        let until_ns = reaches_ns.fold(quiet_ns, u64::max).min(run.end_ns);
+        let until_ns = self.until_ns(run, &windows_ns);
         // The later faults alone move only from a moment at which none is in force, and never nearer to the earlier ones.
         let is_calm = |first: &usize| spans[..*first].iter().all(|span| span.end_ns() < spans[*first].start.at_ns);
         let firsts = Vec::from_iter((0..spans.len()).filter(is_calm));
@@ -123,27 +179,11 @@ impl Times {
         };
         let last = turns(3).filter(|_| !windows_ns.iter().any(says_when));
         let last = last.filter_map(|turn| delayed(&firsts, [until_ns, run.end_ns], turn));
-        let judged = |Moved { plan, old_ns, new_ns, end_ns }| Shift {
-            is_allowed: windows_ns.iter().any(|rules| could_be_drawn(&plan, rules, episode)),
-            margin: match end_ns >= until_ns {
-                true => Some(Margin::Last { depth_ns: run.end_ns - end_ns }),
-                false => (self.fork_at_ns.is_none() && new_ns < old_ns).then_some(Margin::First { depth_ns: new_ns }),
-            },
-            plan,
-            follow: run.follow_until(old_ns.min(new_ns)),
-            failed: None,
-        };
         let harsher = turns(2).flat_map(|turn| self.harsher(episode, &run.plan, &windows_ns, turn)).map(|plan| {
             let first_ns = [&plan, &run.plan].into_iter().filter_map(|it| Some(extent_ns(it, 0)?[0])).min();
-            Shift {
-                plan,
-                follow: run.follow_until(first_ns.unwrap_or(0)),
-                is_allowed: true,
-                margin: None,
-                failed: None,
-            }
+            Shift::of(plan, run, first_ns.unwrap_or(0))
         });
-        last.chain(whole).chain(later).map(judged).chain(harsher).collect()
+        last.chain(whole).chain(later).map(|it| self.judged(episode, run, it)).chain(harsher).collect()
     }
 
     /// Plans with longer or larger faults that a sweep could have drawn, or else the episode's own.

@@ -1,6 +1,7 @@
 //! Searches of a simulated cluster, driven as a farm would drive them.
 
 mod accounts;
+mod bursts;
 mod evidence;
 mod ladder;
 mod planted;
