@@ -34,6 +34,7 @@ pub mod signs;
 mod timeline;
 mod trail;
 mod unmet;
+pub mod wording;
 
 pub use assertion::{Assertion, AssertionCount, AssertionKind, AssertionTable};
 pub use cause::Cause;

@@ -1,29 +1,36 @@
 //! Several exceptions or panics that make one failure. Any of them may be the one that tells it from another.
 
 use super::Complaint;
-use crate::signs::shape;
+use crate::wording::wording;
 use itertools::Itertools;
 
 /// Beyond this many that differ, each takes the last one's place.
 const LINKS_KEPT: usize = 16;
 
-/// Each with when it last came. A loop or a pool of threads may raise one any number of times, and it counts once.
+/// A loop or a pool of threads may raise one any number of times, and it counts once.
 #[derive(Clone, Default)]
-pub struct Chain(Vec<(u64, Complaint)>);
+pub struct Chain(Vec<Link>);
+
+#[derive(Clone)]
+struct Link {
+    said: Complaint,
+    words: String,
+    last_ns: u64,
+}
 
 impl Chain {
     pub fn add(&mut self, at_ns: u64, link: Complaint) {
-        let is_same = |known: &Complaint| known.place == link.place && shape(&known.message) == shape(&link.message);
-        if let Some((last_ns, _)) = self.0.iter_mut().find(|(_, known)| is_same(known)) {
-            *last_ns = at_ns;
+        let words = wording(&link.message, false);
+        if let Some(known) = self.0.iter_mut().find(|it| it.said.place == link.place && it.words == words) {
+            known.last_ns = at_ns;
         } else {
             self.0.truncate(LINKS_KEPT - 1);
-            self.0.push((at_ns, link));
+            self.0.push(Link { said: link, words, last_ns: at_ns });
         }
     }
 
     pub fn forget_before(&mut self, first_ns: u64) {
-        self.0.retain(|(at_ns, _)| *at_ns >= first_ns);
+        self.0.retain(|link| link.last_ns >= first_ns);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -31,12 +38,12 @@ impl Chain {
     }
 
     pub fn links(self) -> impl Iterator<Item = Complaint> {
-        self.0.into_iter().map(|(_, link)| link)
+        self.0.into_iter().map(|link| link.said)
     }
 
     /// All as one.
     pub fn joined(self) -> Option<Complaint> {
-        let links = || self.0.iter().map(|(_, link)| link);
+        let links = || self.0.iter().map(|link| &link.said);
         let place =
             Some(links().filter_map(|link| link.place.as_ref()).unique().join(", ")).filter(|it| !it.is_empty());
         (!self.is_empty()).then(|| Complaint::new(links().map(|link| &link.message).join(" ... "), place))

@@ -490,3 +490,8 @@ fn each_thread_that_panics_counts() {
         ["slow", "lost", "gone"].iter().zip(1..).map(|(it, n)| format!("thread 't' panicked at a.rs:{n}:5:\n{it}"));
     assert_eq!(read(panics.collect_vec().join("\n").lines()), ["slow ... lost ... gone | a.rs:1, a.rs:2, a.rs:3"]);
 }
+
+#[test]
+fn two_exceptions_of_one_line_may_differ_only_in_their_status() {
+    assert_eq!(chains(&[("E: status 503", 1), ("E: status 404", 1)]), ["E: status 503 ... E: status 404 | a.py:1"; 2]);
+}

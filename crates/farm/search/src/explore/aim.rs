@@ -1,7 +1,7 @@
 //! Drawing a job's faults: blindly from a boot, or aimed at the moments of a state.
 
 use super::{
-    BRANCHES_PER_JOB,
+    BRANCH_STEM, BRANCHES_PER_JOB,
     moments::{Key, Moment},
     pick,
 };
@@ -231,7 +231,7 @@ fn fork(
     for (nth, spans) in (0..).zip(branches) {
         let faults = Span::flatten(&spans).into_iter().filter(|fault| fault.at_ns >= shared_ns).collect();
         let branch = Branch {
-            name: format!("search-{}", u64::from(number) * u64::from(BRANCHES_PER_JOB) + nth),
+            name: format!("{BRANCH_STEM}{}", u64::from(number) * u64::from(BRANCHES_PER_JOB) + nth),
             faults,
             trunk: 0,
         };

@@ -1,17 +1,18 @@
 //! The ways in which a run failed, and when two are the same. Whatever groups failures goes by [`Signature`].
 
 mod groups;
-mod wording;
 
 pub use groups::{Comparison, Fingerprint, Groups, compare};
 
 use itertools::Itertools;
 use lockstep_api::FailureKind;
 use lockstep_episode::{Episode, mutes, mutes_assertion, mutes_test};
-use lockstep_record::{Cause, Complaint, Outcome, Record, without_farewells};
+use lockstep_record::{
+    Cause, Complaint, Outcome, Record, without_farewells,
+    wording::{quotes_values, wording},
+};
 use serde_json::json;
 use std::collections::BTreeSet;
-use wording::{quotes_values, wording};
 
 const REASON_BYTES: usize = 1000;
 

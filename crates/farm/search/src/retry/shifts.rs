@@ -6,7 +6,7 @@
 use super::{bursts, margins::Margin};
 use crate::{
     edits,
-    explore::Rules,
+    explore::{BRANCH_STEM, Rules},
     run::{Ancestor, Plan, Run, pair},
 };
 use itertools::Itertools;
@@ -85,15 +85,16 @@ fn as_timed(faults: &[Fault]) -> Vec<(u64, &Action)> {
     faults.iter().map(|it| (it.at_ns, &it.action)).collect()
 }
 
-/// The faults of each run of an episode that has all that a failure's do. A trunk's may count on a branch to undo them.
+/// The faults of each run of an episode that has all that a failure's do.
+///
+/// A trunk's may count on a written branch to undo them. But a sweep or a search runs them with no such branch.
 fn plans_like(episode: &Episode, failed: &Episode) -> Vec<Vec<Fault>> {
     let own = Vec::from_iter(episode.branches.iter().filter(|it| it.is_written()).map(|it| &it.faults[..]));
-    if own.is_empty() {
-        return vec![episode.faults.clone()];
-    }
+    let was_branch = failed.as_branch.iter().any(|fork| !fork.unnamed && !fork.name.starts_with(BRANCH_STEM));
+    let trunk = (own.is_empty() || !episode.sweeps.is_empty() || !was_branch).then(|| episode.faults.clone());
     let had = pair(&failed.faults, failed.latency_ns);
     let has_all = |plan: &Vec<Fault>| had.iter().all(|span| plan.iter().any(|it| it.action == span.start.action));
-    own.into_iter().map(|faults| with_trunk(episode, faults)).filter(has_all).collect()
+    own.into_iter().map(|faults| with_trunk(episode, faults)).filter(has_all).chain(trunk).collect()
 }
 
 impl Times {

@@ -189,3 +189,20 @@ fn a_trunks_faults_come_with_the_branch_that_undoes_them_whatever_its_name() {
         }
     }
 }
+
+#[test]
+fn a_trunks_faults_come_alone_too_where_a_sweep_or_a_search_has_them_so() {
+    let thaw = |seconds| Fault::new(seconds * SECOND, Action::Thaw { member: 0 });
+    let freeze = Fault::new(10 * SECOND, Action::Freeze { member: 0 });
+    let branches = vec![Branch { name: "quick".into(), faults: vec![thaw(13)], trunk: 0 }];
+    let swept =
+        Episode { faults: vec![freeze.clone(), thaw(50)], fork_at_ns: Some(11 * SECOND), branches, ..episode("") };
+    for (name, new) in [("sweep-0", swept.clone()), ("search-7", Episode { sweeps: Vec::new(), ..swept })] {
+        let drawn = new.only_branch(&Branch { name: name.into(), faults: Vec::new(), trunk: 0 });
+        let old = Episode { faults: vec![freeze.clone(), thaw(15)], limit_ns: new.limit_ns - 1, ..drawn };
+        let fails = |is_new, _, seconds: &[u64]| {
+            (seconds.get(1)? - seconds[0] >= if is_new { 20 } else { 5 }).then_some("lost")
+        };
+        assert_eq!(retry_between(&old, &new, 0, fails).conclusion, Conclusion::StillFails, "{name}");
+    }
+}
