@@ -7,7 +7,7 @@
 **Cause.** Only the host knows of loads, and its answer depends on its cache and its folios. A free run must be the same on every host.
 
 **Fix.** With free computing, a mapping of 4 MiB of data or more starts absent, as one of an uncached file does. A fault opens and counts 64 KiB, which is what Linux maps around one. Pages that the process then copies count once.
-[Code is left](free-computing-counts-no-page-of-code.md). So is the rest of a run that is opened whole because the process has over 4,000.
+[Code came later](free-computing-counts-no-page-of-code.md). The rest of a run that is opened whole, because the process has over 4,000, is left out.
 
 **Test.** `memory::loads_from_mapped_files_count_with_free_computing_too`, which runs `memory_peaks.c`. Linux judges that program.
 

@@ -145,6 +145,25 @@ static void so_do_loads_where_it_has_grown_and_those_of_calls(void) {
     NEAR(peak_of(CHILD(EQ(write(copy, held, HELD - 4096), HELD - 4096))), HELD);
 }
 
+static void run_through(char *code) {
+    for (int at = 0; at < HELD; at += 4096) ((void (*)(void))(code + at))();
+}
+
+static const char constants[HELD / 2] = {1};
+
+static void code_and_the_programs_constants_count(void) {
+    NEAR(peak_kib(RUSAGE_SELF), 0);
+    int file = OK(open(".", O_RDWR | O_TMPFILE, 0600));
+    for (int at = 0; at < HELD; at += 4096) EQ(pwrite(file, "\xc3", 1, at), 1);
+    char *code = OK(mmap(NULL, HELD, PROT_READ | PROT_EXEC, MAP_PRIVATE, file, 0));
+    run_through(code);
+    NEAR(peak_kib(RUSAGE_SELF), HELD);
+    NEAR(peak_of(CHILD()), 0);
+    NEAR(peak_of(CHILD(run_through(code))), HELD);
+    for (int at = 4096; at < sizeof constants; at += 4096) EQ(((const volatile char *)constants)[at], 0);
+    NEAR(peak_kib(RUSAGE_SELF), HELD + HELD / 2);
+}
+
 static void the_most_that_was_mapped_is_kept(void) {
     long size_kib = status_kib("VmSize:"), data_kib = status_kib("VmData:");
     char *held = reserve(HELD);
@@ -163,4 +182,5 @@ int main(void) {
     RUN_APART(a_peak_can_be_forgotten_and_is_not_inherited);
     RUN_APART(shared_memory_counts_for_those_who_use_it);
     RUN_APART(stores_to_a_file_count_until_it_loses_them);
+    RUN(code_and_the_programs_constants_count);
 }

@@ -2,16 +2,17 @@
 //!
 //! A new mapping of a file that is not all in the member's cache starts *absent*, with no access on the host. A fault there ends a
 //! burst and fetches its page, and the cached pages around that are then opened. The kernel's own loads leave absent pages as they are,
-//! so a replay has the same ones. Code is never absent.
+//! so a replay has the same ones. Code and the program's own file never wait for the disk.
 //!
-//! With free computing a large mapping starts absent anyway, and opens a block at a time, so that [its loads](super::file_pages) are known.
+//! With free computing a large mapping starts absent anyway, even one of those, and opens a block at a time, so that
+//! [its loads](super::file_pages) are known.
 
 use super::{
     AddressSpace, Region,
     census::{blocks_around, common},
     fault, file_pages, page_floor,
 };
-use crate::{prelude::*, vfs};
+use crate::{prelude::*, process, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_EXEC, SIGSEGV};
 use lockstep_platform::Fault;
@@ -21,23 +22,39 @@ pub const AT_ABSENT: u64 = 259;
 /// They cut the host's mappings into pieces. With more runs than this, a fault fetches its whole run.
 const MOST_RUNS: usize = 4000;
 
+impl Region {
+    fn is_of_own_program(&self) -> bool {
+        let program = process::current().process.program();
+        program.zip(self.file.as_ref()).is_some_and(|(program, file)| Rc::ptr_eq(&program.file, file))
+    }
+}
+
 impl AddressSpace {
     /// Call it when a program has gained these addresses.
     pub(super) fn close_uncached(&self, range: &Range<usize>) {
         let Some(region) = self.region_at(range.start) else { return };
         let part = region.clipped(range);
-        let is_data = part.extent().is_some() && part.protection & PROT_EXEC == 0 && !part.backed().is_empty();
+        let is_data = part.extent().is_some() && part.protection & PROT_EXEC == 0;
         let is_uncached = |file| vfs::cached_around(file, part.offset).end < part.offsets().end;
-        if is_data && (part.file.as_ref().is_some_and(is_uncached) || region.are_loads_trapped()) {
+        if !part.backed().is_empty()
+            && (is_data && part.file.as_ref().is_some_and(is_uncached) || region.are_loads_trapped())
+        {
             self.make_room_on_host();
             self.absent.borrow_mut().insert(part.backed());
             self.bar_again(range);
         }
     }
 
-    /// Call it when a part of a mapping no longer has its file's pages. One that may have copies stays open.
+    /// Call it when the kernel has mapped a segment of a program here.
+    pub fn close_segment(&self, start: usize) {
+        if let Some(region) = self.region_at(start).filter(Region::are_loads_trapped) {
+            self.close_uncached(&(region.start..region.end));
+        }
+    }
+
+    /// Call it when a part of a mapping no longer has its file's pages. Data that may have copies stays open.
     pub(super) fn close_again(&self, part: &Region) {
-        if !part.borrows && part.extent().is_some() {
+        if (!part.borrows || part.is_plain_code()) && part.extent().is_some() {
             self.unguard(&part.backed());
             self.close_uncached(&(part.start..part.end));
         }
@@ -45,7 +62,7 @@ impl AddressSpace {
 
     /// Call it when a part of a mapping has gained pages with its file, before it is presented anew.
     pub(super) fn close_grown(&self, part: &Region) {
-        if part.protection & PROT_EXEC == 0 && self.region_at(part.start).is_some_and(|it| it.are_loads_trapped()) {
+        if self.region_at(part.start).is_some_and(|it| it.are_loads_trapped()) {
             self.absent.borrow_mut().insert(part.start..part.end);
         }
     }
@@ -82,6 +99,11 @@ impl AddressSpace {
     /// Waits until the disk has given the absent pages of a range.
     pub(super) fn fetch(&self, range: &Range<usize>) -> Result<()> {
         for part in self.absent_in(range) {
+            if !file_pages::host_tells_of_loads() && (part.protection & PROT_EXEC != 0 || part.is_of_own_program()) {
+                let blocks = self.region_at(part.start).map(|it| it.clipped(&blocks_around(&(part.start..part.end))));
+                blocks.inspect(|it| _ = self.open_absent(&(it.start..it.end)));
+                continue;
+            }
             part.file.iter().try_for_each(|file| vfs::fetch_mapped(file, &part.offsets()))?;
             // Other threads may have changed the mapping meanwhile.
             let run = self.absent.borrow().get(&part.start).cloned();

@@ -1,7 +1,7 @@
 //! The pages of files that a space has used. They are in the figures that programs see, and decide no kill.
 //!
 //! The kernel hears of each first store. Only the host knows of loads, and it maps the pages around one by what its own cache holds.
-//! So it is asked only when computing is charged. With free computing, the first load from each block of data is [trapped](super::absent).
+//! So it is asked only when computing is charged. With free computing, the first load from each block is [trapped](super::absent).
 
 use super::{
     AddressSpace, Precision, Region,
@@ -63,7 +63,11 @@ impl Region {
     }
 
     pub(super) fn are_loads_trapped(&self) -> bool {
-        self.bytes() >= LEAST_TRAPPED_BYTES && self.extent().is_some() && self.file.is_some() && !host_tells_of_loads()
+        self.bytes() >= LEAST_TRAPPED_BYTES
+            && self.extent().is_some()
+            && self.file.is_some()
+            && !self.is_generated_code()
+            && !host_tells_of_loads()
     }
 
     /// The most that loads from it can add to its space's figures.

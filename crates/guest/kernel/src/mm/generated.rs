@@ -144,6 +144,7 @@ impl AddressSpace {
     /// Whether code here runs with no fault that the kernel must hear of.
     pub fn can_fetch(&self, address: usize) -> bool {
         self.regions.borrow().at(address).is_some_and(|region| region.protection & PROT_EXEC != 0)
+            && !self.is_absent(address)
             && !(self.is_wire_to_fetch(address) || self.is_shadowed(address) || self.generated.is_closed(address))
     }
 

@@ -184,7 +184,7 @@ impl AddressSpace {
                 false => child.discard(region),
             })?;
         }
-        for region in child.regions_where(|it| it.are_loads_trapped() && !it.borrows) {
+        for region in child.regions_where(Region::are_loads_trapped) {
             child.visit(|| child.close_again(&region));
         }
         child.peak.raise(child.census.listed_bytes() as u64);

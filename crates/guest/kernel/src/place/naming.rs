@@ -177,6 +177,7 @@ fn step_to_site(program: Program, space: &AddressSpace) -> Result<Option<(Site, 
         let is_good = |(site, ends): &(Site, Vec<usize>)| {
             program.is_in_own_code()
                 && !space.is_wire(site.address)
+                && !space.is_absent(site.address)
                 && rank_of_site(space, site, ends, &targets).is_some_and(|rank| rank <= worst_rank)
                 && site.address.abs_diff(program.registers().rsp as usize) > 2 * PAGE
                 && Comparator::new(space, site, &[Probe::Register(0)], &[0; 16]).is_some()

@@ -92,6 +92,7 @@ impl Executable {
             let zeroes_start = page_ceil(file_end);
             if start < file_end {
                 space.map(pages(start..file_end).of_file(&self.file, segment.offset, false)?)?;
+                space.close_segment(start);
             }
             if segment.has_zeroes && segment.writable {
                 Writer::user(Addr::new(file_end), zeroes_start - file_end)
