@@ -64,6 +64,13 @@ fn what_a_victim_wrote_to_shared_memory_past_the_cap_kills_no_bystander() {
 }
 
 #[test]
+fn but_what_it_wrote_within_the_cap_still_counts() {
+    let (scratch, episode) = holding("outgrows", "memory = '64MiB'\n");
+    scratch.run(&episode, &[]).exits(1);
+    assert_eq!(scratch.report("episode")["exit_codes"]["guest"], 137);
+}
+
+#[test]
 fn one_call_takes_at_most_twice_the_members_memory_to_bring_pages_in() {
     let (scratch, episode) = holding("locks", "memory = '32MiB'\n");
     scratch.run(&episode, &[]).exits(0);

@@ -73,6 +73,18 @@ static void overshoots(void) {
     EQ(wait_status(CHILD(take(8, MAP_PRIVATE, -1); for (;;) {})), SIGKILL);
 }
 
+// In a member of 64 MiB, a worker fills a pool that fits. Its parent then takes too much beside that, and both must go.
+static void outgrows(void) {
+    char *pool = map(48 * MIB, MAP_SHARED, -1);
+    int ready[2];
+    OK(pipe(ready));
+    pid_t worker = CHILD(touch(pool, 48 * MIB); work(); OK(write(ready[1], "", 1)); pause());
+    EQ(read(ready[0], &(char){0}, 1), 1);
+    map(32 * MIB, MAP_PRIVATE | MAP_POPULATE, -1);
+    EQ(wait_status(worker), SIGKILL);
+    work();
+}
+
 // In a member of 32 MiB, workers ask for 1 GiB in one call.
 static void locks(void) {
     long bytes = 1024 * MIB;
@@ -146,6 +158,7 @@ int main(int count, char **arguments) {
     WAY(branch);
     WAY(victims);
     WAY(overshoots);
+    WAY(outgrows);
     WAY(locks);
     WAY(reservations);
     WAY(holes);

@@ -115,6 +115,8 @@ pub struct Device {
     pub outbox: Mailbox<MAILBOX_BYTES>,
     /// The answer to the latest [`Phase::Count`].
     pub held_bytes: AtomicU64,
+    /// Set before a kill for memory: the most that its shared memory has gained since it was last found within its cap.
+    pub grown_bytes: AtomicU64,
 }
 
 impl Device {

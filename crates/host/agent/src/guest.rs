@@ -200,6 +200,10 @@ impl Guest {
         self.order(Phase::Count, page, cancelled).map(|()| self.device.held_bytes.load(Ordering::Relaxed))
     }
 
+    pub fn tell_growth(&self, bytes: u64) {
+        self.device.grown_bytes.store(bytes, Ordering::Relaxed);
+    }
+
     /// The part of [`file_bytes`](Self::file_bytes) that is new file contents.
     pub fn store_bytes(&self) -> io::Result<u64> {
         self.store.allocated_bytes()

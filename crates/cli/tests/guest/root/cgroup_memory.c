@@ -157,6 +157,18 @@ static void one_that_only_maps_shared_memory_outlives_the_one_that_fills_it(void
     OK(munmap(pool, 48 * MIB));
 }
 
+static void take_too_much_beside_a_pool(void) {
+    char *pool = OK(mmap(NULL, 24 * MIB, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    CHILD(memset(pool, 1, 24 * MIB); OK(write(ready[1], "", 1)); pause());
+    EQ(read(ready[0], &(char){0}, 1), 1);
+    fill(16, MAP_PRIVATE), getppid();
+}
+
+static void but_not_if_it_grows_past_the_limit_itself(void) {
+    make("beside", "32M");
+    EQ(wait_status(CHILD_IN("beside", take_too_much_beside_a_pool())), SIGKILL);
+}
+
 static void adjustments(void) {
     const char *path = "/proc/self/oom_score_adj";
     EQ(write(OK(open(path, O_WRONLY)), "-5", 3), 3);
@@ -219,6 +231,7 @@ int main(void) {
     RUN(the_victim_is_the_largest_after_adjustment);
     RUN(a_memory_file_counts_for_the_one_that_fills_it);
     RUN_APART(one_that_only_maps_shared_memory_outlives_the_one_that_fills_it);
+    RUN(but_not_if_it_grows_past_the_limit_itself);
     RUN_APART(adjustments);
     RUN(growth_past_high_is_slow);
     RUN(pages_that_are_only_read_cost_nothing);

@@ -231,8 +231,9 @@ impl Cgroup {
                 self.memory.settings().max.unwrap_or(0) >> 20,
             ));
             self.kill_for_memory(&victim);
-            if !matches!(occasion, Occasion::Setting) {
-                self.excuse_overshoot(&victim);
+            // The limit held when another thread last entered the kernel, so only this one has grown past it.
+            if !matches!(occasion, Occasion::Setting) && Rc::ptr_eq(&victim, &thread.process) {
+                self.excuse_overshoot(&victim, u64::MAX);
             }
         }
         used
@@ -283,13 +284,16 @@ impl Cgroup {
         }
     }
 
-    /// Call it once a process has been killed for growing past this group's `memory.max`.
-    pub fn excuse_overshoot(self: &Rc<Self>, victim: &Process) {
+    /// Call it once a process has been killed for this group's `memory.max`, with the most that it can have written past that.
+    pub fn excuse_overshoot(self: &Rc<Self>, victim: &Process, grown_bytes: u64) {
         if let Some((space, max)) =
             victim.space().filter(|it| it.has_shared_memory()).zip(self.shown_memory_settings().max)
         {
             let survivors = Vec::from_iter(self.survivors().iter().filter_map(|process| process.space()));
-            let past_bytes = || self.counted_bytes(Precision::Exact) as i64 - max as i64;
+            let past_bytes = || {
+                (self.counted_bytes(Precision::Exact).min(max.saturating_add(grown_bytes)) as i64)
+                    .saturating_sub_unsigned(max)
+            };
             sched::off_the_clock(|| mm::excuse_overshoot(&space, &survivors, past_bytes()));
         }
     }

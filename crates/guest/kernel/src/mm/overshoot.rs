@@ -1,7 +1,7 @@
 //! Shared memory that Linux would never have given out.
 //!
 //! Linux stops a process at a limit, and here it is found past one. Its private pages go with it, but what it wrote to shared memory
-//! stays, and would get a bystander killed too. So as much as is still too much does not count, for as long as nobody else uses it.
+//! stays, and would get a bystander killed too. So that much does not count, for as long as nobody else uses it.
 
 use super::{
     AddressSpace, Backing,
@@ -15,7 +15,7 @@ const ROOM_BYTES: u64 = 1 << 20;
 /// At most this much does not count, and half the member's memory. That is half of what the agent allows for overshoot.
 const MOST_BYTES: u64 = 96 << 20;
 
-/// Call it when a victim has been killed, with how far the survivors are past their limit, or short of it.
+/// Call it when a victim has been killed, with how far it has left the survivors past their limit, or short of it.
 pub fn excuse_overshoot(victim: &AddressSpace, survivors: &[Rc<AddressSpace>], past_bytes: i64) {
     let Some(more_bytes @ 1..) = ROOM_BYTES.checked_add_signed(past_bytes) else { return };
     let bytes = (excused_bytes(survivors) + more_bytes).min(MOST_BYTES + machine::boot().memory_bytes / 2);

@@ -2,7 +2,9 @@
 
 use super::{Process, all, memory::kernel_excess_bytes, shown};
 use crate::{cgroup, machine, prelude::*};
+use core::sync::atomic::Ordering;
 use linux_raw_sys::general::CAP_SYS_RESOURCE;
+use lockstep_platform::turn::device;
 
 /// The adjustment that exempts a process. Each step is a thousandth of the memory that ran out.
 const EXEMPT: i64 = -1000;
@@ -85,6 +87,6 @@ pub fn kill_largest() {
             memory_bytes >> 20,
         ));
         cgroup::root().kill_for_memory(&victim);
-        cgroup::root().excuse_overshoot(&victim);
+        cgroup::root().excuse_overshoot(&victim, device().grown_bytes.swap(0, Ordering::Relaxed));
     }
 }

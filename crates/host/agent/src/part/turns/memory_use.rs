@@ -45,6 +45,8 @@ pub struct MemoryUse {
     count: Option<Walked>,
     /// What it held outside its processes when that was last carried forward.
     outside_bytes: u64,
+    /// And when it was last within its cap.
+    fitting_outside_bytes: u64,
 }
 
 impl MemoryUse {
@@ -126,7 +128,13 @@ impl Slot {
             held_bytes = self.memory.count.insert(count).most_bytes();
         }
         self.memory.spare_bytes = (spec.memory_bytes + member.activity.buffered_bytes).saturating_sub(held_bytes);
-        Ok(held_bytes > spec.memory_bytes)
+        let is_over = held_bytes > spec.memory_bytes;
+        if is_over {
+            self.guest.tell_growth(outside_bytes.saturating_sub(self.memory.fitting_outside_bytes));
+        } else {
+            self.memory.fitting_outside_bytes = outside_bytes;
+        }
+        Ok(is_over)
     }
 
     /// Measures what a member takes of the host, and gives a bound on that, in its processes and in its files.
