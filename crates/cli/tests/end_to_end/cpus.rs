@@ -2,7 +2,7 @@
 
 use crate::support::{
     Scratch, TWO_HOSTS,
-    members::{judge, verdict_member},
+    members::{faults, judge, verdict_member},
     programs::program_episode,
     repository,
 };
@@ -17,6 +17,18 @@ fn programs_find_them_wherever_they_look() {
     assert_eq!(scratch.stdout("episode", "m").replace('\n', " "), "6 6 6 6 6 3f 0-5 0-5 0-5 2 ");
     let refused = scratch.run(&(judge(1) + "cpus = 0"), &[]).exits(2).stderr;
     assert!(refused.contains("use a number from 1 to 64"), "{refused}");
+}
+
+#[test]
+fn the_machines_busy_time_outlasts_its_processes_and_not_its_boot() {
+    let script = "busy() { cut -d' ' -f3 /proc/stat | head -1; }; busy
+        [ -e /second ] && exit; [ -e /first ] && touch /second; touch /first; sync
+        (timeout 0.1 sh -c 'while :; do :; done' &); sleep 1; busy; sleep 1h";
+    let scratch = Scratch::new();
+    let plan = faults(&[(5, "relaunch = 'm'"), (10, "restart = 'm'")]);
+    scratch.run(&(verdict_member("m", &["sh", "-c", script]) + &plan), &[]).exits(0);
+    let ticks: Vec<u64> = scratch.stdout("episode", "m").lines().map(|line| line.parse().unwrap()).collect();
+    assert!(ticks[..4].is_sorted() && ticks[3] >= 18 && ticks[4] + 9 < ticks[3], "{ticks:?}");
 }
 
 #[test]

@@ -9,7 +9,14 @@ use crate::{
 const DEFAULT_WEIGHT: u64 = 100;
 
 /// The root is not charged while it is the only group, so it goes by the scheduler's count.
+pub(super) static USED_AT_START_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+/// A container's next start does not move this one.
 pub(super) static USED_AT_BOOT_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+/// The CPU time of the whole machine.
+pub fn used_since_boot_ns() -> u64 {
+    sched::cpu_ns() - USED_AT_BOOT_NS.get()
+}
 
 #[derive(Clone, Copy)]
 pub struct Settings {
@@ -128,7 +135,7 @@ impl Cgroup {
     /// Here and below.
     pub fn cpu_used_ns(self: &Rc<Self>) -> u64 {
         match self.is_root() {
-            true => sched::cpu_ns() - USED_AT_BOOT_NS.get(),
+            true => sched::cpu_ns() - USED_AT_START_NS.get(),
             false => self.subtree().iter().map(|group| group.cpu.used_ns.get()).sum(),
         }
     }

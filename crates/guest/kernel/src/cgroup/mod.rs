@@ -101,6 +101,7 @@ pub fn forget_host_times() {
 pub fn power_off() {
     ROOT.take().subtree().iter().for_each(|group| drop(group.children.take()));
     IS_DIVIDED.set(false);
+    cpu::USED_AT_START_NS.set(sched::cpu_ns());
     cpu::USED_AT_BOOT_NS.set(sched::cpu_ns());
 }
 
@@ -117,7 +118,7 @@ pub fn renew_for_container() {
     root.pids.peak.take();
     root.memory.forget_peak();
     root.memory.events.iter().for_each(|count| count.set(0));
-    cpu::USED_AT_BOOT_NS.set(sched::cpu_ns());
+    cpu::USED_AT_START_NS.set(sched::cpu_ns());
 }
 
 /// Whether there have been any groups but the root since the boot.

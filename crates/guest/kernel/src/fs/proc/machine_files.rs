@@ -57,10 +57,10 @@ fn memory_info() -> String {
     lines.map(|(name, bytes)| format!("{:<16}{:>8} kB\n", format!("{name}:"), bytes >> 10)).collect()
 }
 
-/// The ticks since boot, and how many of all its CPUs' ticks no living process accounts for.
+/// The ticks since boot, and how many of all its CPUs' ticks were idle.
 fn ticks() -> (u64, u64) {
     let up_ns = Clock::Monotonic.now_ns();
-    let busy_ns: u64 = process::all().iter().map(|process| process.cpu_ns() + process.children_cpu_ns()).sum();
+    let busy_ns = crate::cgroup::cpu::used_since_boot_ns();
     (up_ns / TICK_NS, (up_ns / TICK_NS * cpu_count()).saturating_sub(busy_ns / TICK_NS))
 }
 
