@@ -513,6 +513,27 @@ fn a_run_that_goes_on_for_a_recovery_judges_no_other_exit() {
 }
 
 #[test]
+fn a_start_is_owed_as_of_the_verdict_though_the_run_goes_on() {
+    let app = service("mkdir /once && exit 1; sleep 1d", json!({"restart": "on-failure"}));
+    let (tests, keys) = (service("sleep 10", json!({})), "fork_at = '0s'\nservice.tests.verdict = true");
+    let spare = format!("{keys}\nfault = [{{at = '0s', kill = 'spare'}}]");
+    project(json!({"app": app, "tests": tests, "spare": service("false", json!({}))}), &[]).ends(&spare, "pass", "");
+    let (db, waits) = slow_db();
+    let services = json!({"app": app, "tests": tests, "db": db, "late": service("sleep 1d", waits)});
+    project(services, &[]).ends(keys, "incomplete", "it waited for its `depends_on`");
+}
+
+#[test]
+fn a_faults_start_gives_a_policy_all_its_tries_again() {
+    let script = "echo >> /n; sync; [ $(($(wc -l < /n) % 3)) = 0 ]; sleep 1d";
+    let scratch = project(
+        json!({"db": setting_up(script, json!({"restart": "on-failure:2"})), "w": service("sleep 1d", json!({}))}),
+        &[],
+    );
+    scratch.ends(&after_5s("restart = 'db'"), "pass", "").ends(&after_5s("relaunch = 'db'"), "pass", "");
+}
+
+#[test]
 fn each_start_mounts_what_a_path_leads_to_by_then() {
     let change = "cd /d; sleep 1; sed -i s/old/new/ file; mv dir gone; mkdir dir; echo new > dir/file; rm /v/*";
     let job = service(change, json!({"volumes": ["./d:/d", "v:/v"]}));

@@ -64,19 +64,29 @@ impl World {
 
     fn debt_of_start(&self, member: u16, done_ns: u64) -> Option<Claim> {
         let (life, spec) = (self.life(member), &self.plan.episode.members[usize::from(member)]);
-        let is_kept_off = matches!(life.machine(), Machine::Off { by } if by > Author::Draw);
+        // A run that goes on past its verdict boots those that were off, and starts those that waited.
+        let was_booted_late = self.is_past_verdict()
+            && life.switched_ns() >= done_ns
+            && life.restart_ns(0).is_some_and(|at_ns| at_ns >= done_ns);
+        let is_kept_off = matches!(life.machine(), Machine::Off { by } if by > Author::Draw)
+            || was_booted_late && !life.has_met_draw();
+        let was_held = life.command() == Command::Held
+            || spec.dependencies().next().is_some() && spec.start_ns <= done_ns && !life.has_launched(done_ns);
         let waiver = self.waiver_of_format().or(is_kept_off.then_some(Waiver::KeptOff));
         if spec.verdict || self.has_started(member, done_ns) && !life.is_frozen_since_launch() || waiver.is_some() {
             return None;
         }
-        let why = match life.command() {
-            _ if life.is_down() => "a fault held it: undo that sooner".to_owned(),
-            Command::Held => "it waited for its `depends_on`: make the verdict service depend on it".to_owned(),
-            _ if life.has_launched(done_ns) => "its mounts or `post_start` hooks were not done: wait for it".to_owned(),
-            _ => format!("its `start` is {}: start it sooner, or make the run longer", format_duration(spec.start_ns)),
+        let why = if life.is_down() || was_booted_late {
+            "a fault held it: undo that sooner".to_owned()
+        } else if was_held {
+            "it waited for its `depends_on`: make the verdict service depend on it".to_owned()
+        } else if life.has_launched(done_ns) {
+            "its mounts or `post_start` hooks were not done: wait for it".to_owned()
+        } else {
+            format!("its `start` is {}: start it sooner, or make the run longer", format_duration(spec.start_ns))
         };
-        let is_by_draw = life.is_down() && life.has_met_draw()
-            || life.command() == Command::Held && self.lives.iter().any(|life| life.has_met_draw());
+        let is_by_draw = (life.is_down() || was_booted_late) && life.has_met_draw()
+            || was_held && self.lives.iter().any(|life| life.has_met_draw());
         let reason = format!("the verdict came before {} had started, since {why}", spec.name);
         let cause = if spec.start_ns > done_ns { Cause::Early } else { Cause::Unchecked };
         Some(debt(cause_of(is_by_draw, cause), reason))

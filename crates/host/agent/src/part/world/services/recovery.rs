@@ -123,6 +123,10 @@ impl World {
             && !self.life(member).is_running()
     }
 
+    pub(in super::super) fn is_past_verdict(&self) -> bool {
+        self.services.is_past_verdict
+    }
+
     pub(super) fn go_past_verdict(&mut self) {
         if !self.services.is_past_verdict && self.awaits_recovery() && self.verdict_ns().is_some() {
             self.services.is_past_verdict = true;

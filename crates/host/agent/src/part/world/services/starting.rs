@@ -145,9 +145,12 @@ impl World {
         Some(now_ns + backoff_ns)
     }
 
-    /// A fault or a power-off has ended all of a member's processes.
+    /// A fault or a power-off has ended all of a member's processes. As in Docker, only a policy's own restarts add up.
     pub(in super::super) fn note_outage(&mut self, member: u16) {
-        self.services.states.get_mut(usize::from(member)).into_iter().for_each(|state| state.is_healthy = None);
+        if let Some(state) = self.services.states.get_mut(usize::from(member)) {
+            state.has_started |= state.restarts > 0;
+            (state.is_healthy, state.restarts, state.backoff_ns) = (None, 0, 0);
+        }
         self.services.tests.note_loss_of(member);
     }
 
