@@ -5,9 +5,10 @@ use crate::{
     support::{
         Farm, Running, eventually, files_in,
         members::verdict_member,
-        nodes::{Nodes, napper, spawn},
+        nodes::{Nodes, kill, napper, spawn},
     },
 };
+use rustix::process::Signal;
 use std::{
     io::{self, BufRead, Read, Write},
     net::TcpStream,
@@ -116,4 +117,22 @@ fn moves_leave_no_streams_that_a_part_could_take_for_its_own_later() {
         procfs::net::tcp().unwrap().into_iter().filter(|it| staying["address"] == it.local_address.to_string());
     let open = std::collections::BTreeSet::from_iter(sockets.map(|socket| socket.inode).filter(|inode| *inode != 0));
     assert!(open.len() <= 2, "it needs its listener and one stream, and has {open:?}");
+}
+
+#[test]
+fn a_fork_whose_leader_dies_leaves_its_source_free_to_move() {
+    let nodes = Nodes::new(1);
+    let (mut controller, agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    nodes.write("e.toml", verdict_member("m", &["sleep", "100"]) + "\nmemory = '16MiB'");
+    let (id, _other) = (nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok(), nodes.agent("b", 1));
+    // The agent takes the stop, whose lease is 60 s, only once the leader is dead.
+    agent.signal(Signal::STOP);
+    let mut fork = spawn(nodes.command(&["fork", &id, "--count", "100", "--paused"]));
+    eventually("the fork has begun", || (nodes.lockstep(&["status"]).ok().lines().count() > 100).then_some(()));
+    [&mut fork, &mut controller].into_iter().for_each(kill);
+    agent.signal(Signal::CONT);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    ["a", "b"].into_iter().for_each(|host| nodes.await_host(host, "state", "up"));
+    nodes.lockstep(&["drain", "a", "--wait", "--deadline", "45s"]).ok();
+    assert_eq!(nodes.finish(&id)["outcome"], "pass");
 }

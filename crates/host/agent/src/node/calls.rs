@@ -8,9 +8,11 @@ use futures_util::{
 };
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
-    link::{Answer, Request},
+    link::{Answer, Command, Request},
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -72,6 +74,25 @@ impl Node {
             }
         };
         self.once(id, Step::Prepare, || self.prepare(id, spec))
+    }
+
+    /// Grants a fork stop that runs out with the link that has asked for it, since its release may be lost with that.
+    pub(super) async fn stop_while_linked(
+        self: Arc<Self>,
+        id: ClusterId,
+        lease_ms: u64,
+        unlinked: CancellationToken,
+    ) -> Result<Answer> {
+        let (part, over) = (self.part(id)?.0, self.stay(id)?.over.clone());
+        let answer = part.command(Command::ForkStop { lease_ms }).await?;
+        if let Answer::Lease { lease, .. } = answer {
+            tokio::spawn(over.run_until_cancelled_owned(async move {
+                if timeout(Duration::from_millis(lease_ms), unlinked.cancelled()).await.is_ok() {
+                    let _ = part.command(Command::Release { lease }).await;
+                }
+            }));
+        }
+        Ok(answer)
     }
 
     /// Takes a step of a part's start, or gives the answer of one that was asked for on an earlier link.

@@ -8,7 +8,7 @@ use futures_util::{
 };
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Result,
-    link::{self, Answer, HEARTBEAT, PartState, SILENCE, ToAgent, ToController},
+    link::{self, Answer, Command, HEARTBEAT, PartState, Request, SILENCE, ToAgent, ToController},
     socket::{Message, Socket, broken},
 };
 use std::{
@@ -176,6 +176,14 @@ impl Node {
             ToAgent::Stored(position) => self.seen.set(position),
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),
+            ToAgent::Call { call, cluster, request: Request::Command(Command::ForkStop { lease_ms }) } => {
+                self.answer(
+                    line,
+                    call,
+                    cluster,
+                    self.clone().stop_while_linked(cluster, lease_ms, line.closed.clone()).boxed(),
+                );
+            }
             ToAgent::Call { call, cluster, request } => self.answer(line, call, cluster, self.call(cluster, request)),
             ToAgent::Parcel { call, cluster, prepares } => {
                 self.answer(line, call, cluster, self.call_by_parcel(line, call, cluster, prepares));
