@@ -131,3 +131,17 @@ fn a_record_can_be_read_all_through_its_clusters_end() {
         ends.into_iter().for_each(|end| drop(end.ok()));
     }
 }
+
+#[test]
+fn a_cluster_has_no_verdict_if_a_cleaner_has_taken_a_quiet_members_output() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    nodes.write("e.toml", "[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', 'echo ready; sleep 100']");
+    for (harm, outcome) in [("rm m.stdout", "cluster-failed"), (": > m.stdout", "cluster-failed"), ("true", "pass")] {
+        let id = nodes.lockstep(&["start", "e.toml", "--until", "50s"]).ok();
+        assert_eq!(nodes.lockstep(&["logs", &id, "m"]).ok(), "ready");
+        nodes.shell(&format!("cd {} && {harm}", nodes.parts_folder("a").join(&id).display()));
+        nodes.lockstep(&["resume", &id]);
+        assert!(nodes.lockstep(&["wait", &id]).stdout.starts_with(outcome), "{harm}");
+    }
+}

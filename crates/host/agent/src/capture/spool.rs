@@ -64,6 +64,16 @@ impl Spool {
         self.path = folder.join(self.path.file_name().unwrap_or_default());
     }
 
+    /// Fails if what it has written is no longer there.
+    pub fn check(&self) -> io::Result<()> {
+        let Some(bytes @ 1..) = self.written_bytes else { return Ok(()) };
+        match std::fs::metadata(&self.path) {
+            Ok(found) if found.len() >= bytes => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Err(io::Error::other(format!("another program deleted or cut {}", self.path.display()))),
+        }
+    }
+
     pub fn flush(&mut self) -> io::Result<()> {
         if self.pending.is_empty() && (self.written_bytes.is_some() || self.is_optional && self.prefix.is_none()) {
             return Ok(());

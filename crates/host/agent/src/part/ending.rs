@@ -36,7 +36,7 @@ impl PartRunner {
         ending = books.world.settle(ending);
         books.output.finish();
         // A verdict rests on the warps before it, so it does not leave unless they are durable.
-        if let Err(error) = close_log(books).and_then(|()| books.write_out())
+        if let Err(error) = close_log(books).and_then(|()| books.write_out()).and_then(|()| books.output.check())
             && ending.outcome != Outcome::ClusterFailed
         {
             ending = error.into();

@@ -106,6 +106,11 @@ impl Output {
         self.spools().try_for_each(|spool| spool.flush())
     }
 
+    /// Fails if a cleaner has taken any. Only a further write would notice that.
+    pub fn check(&mut self) -> io::Result<()> {
+        self.spools().try_for_each(|spool| spool.check())
+    }
+
     fn spools(&mut self) -> impl Iterator<Item = &mut Spool> {
         let consoles = self.members.iter_mut().flat_map(|member| &mut member.console.spools);
         consoles.chain(self.pcap.as_mut().map(|pcap| &mut pcap.spool))
