@@ -255,3 +255,25 @@ fn a_restore_of_a_lost_store_finds_parts_that_have_changed_places() {
     let _controller = nodes.controller(0, DATA);
     assert_eq!(nodes.finish(&cluster)["outcome"], "pass");
 }
+
+#[test]
+fn a_restore_of_a_lost_store_brings_back_no_deadline_of_a_drain() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 1));
+    nodes.write("e.toml", "[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '100']");
+    let (cluster, _other) = (nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok(), nodes.agent("b", 1));
+    nodes.lockstep(&["drain", "b", "--wait", "--deadline", "0s"]).ok();
+    nodes.lockstep(BACK_UP).ok();
+    nodes.lockstep(&["drain", "b", "--undo"]).ok();
+    nodes.lockstep(&["drain", "a", "--wait"]).ok();
+    kill(&mut controller);
+    nodes.shell("rm -r data");
+    nodes.lockstep(RESTORE).ok();
+    let _controller = nodes.controller(0, DATA);
+    nodes.await_host("a", "state", "up");
+    eventually("it has moved back, or failed", || {
+        let has_moved = nodes.metric(0, "lockstep_moves_total") > 0.0;
+        (has_moved || nodes.status(&cluster)["state"] == "failed").then_some(())
+    });
+    assert_eq!(nodes.finish(&cluster)["outcome"], "pass");
+}

@@ -122,6 +122,7 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     let (kept, damaged): (Vec<_>, Vec<_>) = kept.into_iter().partition(|object| object.is_intact);
     check_room(objects, &kept, serde_json::to_vec(&state)?.len()).await?;
 
+    farm::drop_drain_deadlines(&mut state.records)?;
     let farm = state.farm;
     let fence = Fence::raise(objects, Some(&state), async |found| vet(objects, farm, found).await).await?;
     if farm::may_be_deleting(&fence.found.records, &kept.iter().filter_map(|it| owner_of(it.name)).collect()) {
