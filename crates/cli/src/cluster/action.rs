@@ -54,7 +54,7 @@ pub fn to_line(arguments: &[String]) -> String {
     const STAND_IN: &str = "\0";
     let typed = arguments.join(" ");
     let layered =
-        Regex::new(r"^(.*?),?\s+((?:add|remove|replace|optional)\s*=\s*true(?:,\s*optional\s*=\s*true)?)\s*$")
+        Regex::new(r"^(.*?)[,\s]+((?:add|remove|replace|optional)\s*=\s*true(?:,\s*optional\s*=\s*true)?)\s*$")
             .expect("it is valid");
     if let Some((_, [fault, key])) = layered.captures(&typed).map(|found| found.extract()) {
         return format!("{}, {key}", words_to_line(fault).trim_end_matches([',', ' ']));
@@ -234,5 +234,11 @@ mod tests {
                 assert_eq!(episode.parse_fault(&line), Ok(episode.parse_fault(&meant).unwrap()), "{line}");
             }
         }
+    }
+
+    #[test]
+    fn a_key_may_follow_a_bare_comma() {
+        let line = |typed: &str| super::to_line(&[typed.to_owned()]);
+        assert_eq!(line("kill='n',optional=true"), line("kill='n', optional=true"));
     }
 }
