@@ -161,7 +161,7 @@ static void take_too_much_beside_a_pool(void) {
     char *pool = OK(mmap(NULL, 24 * MIB, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     CHILD(memset(pool, 1, 24 * MIB); OK(write(ready[1], "", 1)); pause());
     EQ(read(ready[0], &(char){0}, 1), 1);
-    fill(16, MAP_PRIVATE), getppid();
+    mmap(NULL, 16 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0), getppid();
 }
 
 static void but_not_if_it_grows_past_the_limit_itself(void) {
