@@ -5,4 +5,4 @@
 - **Cause:** Nothing is measured during a call, and only `mlockall` and `mmap` stopped at twice the member's memory.
 - **Fix:** All four go through one `Populator`, which has that bound. One large `read` can still take its 2 GiB, which the agent allows for three seconds.
 - **Test:** `memory::one_call_takes_at_most_twice_the_members_memory_to_bring_pages_in`, which fails without the fix.
-- **Cost:** None. Of a file that is over twice the member's memory, such a call fetches only that much.
+- **Cost:** None. At first it also [cut files short](populate-of-a-large-file-stops-short-and-says-done.md).

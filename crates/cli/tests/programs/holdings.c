@@ -85,10 +85,11 @@ static void outgrows(void) {
     work();
 }
 
-// In a member of 32 MiB, workers ask for 1 GiB in one call.
+// In a member of 32 MiB, workers ask for 1 GiB in one call. A file's pages are no such memory, so their call goes on to its end.
 static void locks(void) {
     long bytes = 1024 * MIB;
-    char *arena = map(bytes, MAP_PRIVATE | MAP_NORESERVE, -1);
+    char *arena = map(bytes, MAP_PRIVATE | MAP_NORESERVE, -1), *view = map(bytes, MAP_SHARED, sized("/var/table", 65 * MIB));
+    FAILS(madvise(view, bytes, MADV_POPULATE_READ), EFAULT);
     EQ(wait_status(CHILD(OK(mlock(arena, bytes)); for (;;) {})), SIGKILL);
     EQ(wait_status(CHILD(OK(madvise(arena, bytes, MADV_POPULATE_WRITE)); for (;;) {})), SIGKILL);
 }

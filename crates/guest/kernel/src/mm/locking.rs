@@ -1,6 +1,6 @@
 //! `mlock` and its family. Nothing is ever swapped out, so a lock is a mark and a limit.
 
-use super::{AddressSpace, Region, page_ceil, page_floor, region::Wishes};
+use super::{AddressSpace, Backing, Region, page_ceil, page_floor, region::Wishes};
 use crate::{prelude::*, process};
 use core::ops::Range;
 use linux_raw_sys::general::*;
@@ -29,7 +29,7 @@ impl AddressSpace {
     pub(super) fn fill(&self, range: &Range<usize>) {
         let mut populator = Populator::new();
         for region in self.within(range).iter().filter(|region| region.protection != PROT_NONE) {
-            let _ = populator.populate(region);
+            let _ = populator.populate(&populator.within_room(region));
         }
     }
 
@@ -85,10 +85,19 @@ impl Populator {
         Self { room_bytes: 2 * crate::machine::boot().memory_bytes as usize }
     }
 
+    fn within_room(&self, region: &Region) -> Region {
+        region.clipped(&(region.start..region.start.saturating_add(self.room_bytes)))
+    }
+
     /// Makes a region's pages resident, so that they count as the process's memory.
     pub fn populate(&mut self, region: &Region) -> Result<()> {
-        let region = region.clipped(&(region.start..region.start.saturating_add(self.room_bytes)));
-        self.room_bytes -= if region.is_writable() { region.bytes() } else { 0 };
+        let takes_memory = match region.backing {
+            Backing::Zero => region.is_writable(),
+            Backing::File(_) => region.is_writable() && region.borrows,
+            Backing::Shared(_) => true,
+        };
+        let region = if takes_memory { self.within_room(region) } else { region.clone() };
+        self.room_bytes -= if takes_memory { region.bytes() } else { 0 };
         let space = AddressSpace::current();
         space.fetch(&(region.start..region.end)).or(Err(Errno::EFAULT))?;
         space.within(&(region.start..region.end)).iter().for_each(|part| space.note_loads(part));
