@@ -486,9 +486,14 @@ fn a_chain_is_the_same_however_often_it_went_round() {
 
 #[test]
 fn each_thread_that_panics_counts() {
-    let panics =
-        ["slow", "lost", "gone"].iter().zip(1..).map(|(it, n)| format!("thread 't' panicked at a.rs:{n}:5:\n{it}"));
-    assert_eq!(read(panics.collect_vec().join("\n").lines()), ["slow ... lost ... gone | a.rs:1, a.rs:2, a.rs:3"]);
+    let panics = ["slow", "lost", "late", "gone"]
+        .iter()
+        .zip(1..)
+        .map(|(it, n)| format!("thread 't' panicked at a.rs:{n}:5:\n{it}"));
+    assert_eq!(
+        read(panics.collect_vec().join("\n").lines()),
+        ["slow ... lost ... late ... gone | a.rs:1, a.rs:2, a.rs:3, a.rs:4"]
+    );
 }
 
 #[test]
