@@ -500,3 +500,14 @@ fn each_thread_that_panics_counts() {
 fn two_exceptions_of_one_line_may_differ_only_in_their_status() {
     assert_eq!(chains(&[("E: status 503", 1), ("E: status 404", 1)]), ["E: status 503 ... E: status 404 | a.py:1"; 2]);
 }
+
+#[test]
+fn a_pool_of_threads_crowds_out_no_other_panic() {
+    let panic = |line, words: &str| format!("thread 't' panicked at a.rs:{line}:5:\n{words}\n");
+    for (words, is_value) in [("missed 'k%'", true), ("missed k%", false)] {
+        let pool = ('a'..='z').map(|letter| panic(1, &words.replace('%', &letter.to_string()))).join("");
+        let said = read((pool + &panic(2, "lost") + &panic(3, "poisoned") + "a worker died").lines()).concat();
+        assert!(said.ends_with("lost ... poisoned ... a worker died | a.rs:1, a.rs:2, a.rs:3"), "{said}");
+        assert_eq!(said.matches("missed").count() == 1, is_value, "{said}");
+    }
+}
