@@ -243,3 +243,22 @@ fn a_shortage_in_which_an_agent_first_starts_costs_no_episode() {
     let take = "kill $farm; wait $farm || true; rm -r small/farm; head -c 60M /dev/zero > small/filler; up";
     outlast_a_shortage(&printer("45M"), take);
 }
+
+#[test]
+fn neither_a_look_nor_a_move_costs_a_paused_cluster_on_a_full_disk() {
+    let nodes = Nodes::new(1);
+    let (_controller, agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    nodes.write("e.toml", shell("seq 100000; sleep 100"));
+    let source = nodes.lockstep(&["start", "e.toml", "--until", "50s", "--fresh"]).ok();
+    let (copy, _other) = (nodes.lockstep(&["fork", &source, "--paused"]).ok(), nodes.agent("b", 1));
+    let filler = fs::File::create(format!("/proc/{}/cwd/small/filler", agent.0.id()));
+    std::io::copy(&mut std::io::repeat(0), &mut filler.unwrap()).unwrap_err();
+    assert!(nodes.lockstep(&["save", &source, "saved"]).exits(3).stderr.contains("space"));
+    assert!(nodes.lockstep(&["logs", &copy, "m"]).exits(3).stderr.contains("space"));
+    assert_eq!([&source, &copy].map(|id| nodes.status(id)["state"].clone()), ["paused"; 2]);
+    nodes.lockstep(&["drain", "small", "--wait"]).ok();
+    for id in [&source, &copy] {
+        assert_eq!(nodes.finish(id)["outcome"], "pass");
+        assert_eq!(nodes.lockstep(&["logs", id, "m"]).ok().lines().count(), 100_000);
+    }
+}

@@ -16,6 +16,8 @@ pub struct Spool {
     prefix: Option<(Arc<File>, u64)>,
     /// The length on disk, once the file has been made.
     written_bytes: Option<u64>,
+    /// A write has failed, and may have left more than that.
+    is_torn: bool,
     /// The file is made only once it has something in it.
     is_optional: bool,
     /// What it had when it was serialized, and has yet to be [given again](Self::refill).
@@ -25,7 +27,15 @@ pub struct Spool {
 
 impl Spool {
     pub fn new(path: PathBuf, header: &[u8]) -> Self {
-        Self { path, prefix: None, written_bytes: None, is_optional: false, missing_bytes: 0, pending: header.to_vec() }
+        Self {
+            path,
+            prefix: None,
+            written_bytes: None,
+            is_torn: false,
+            is_optional: false,
+            missing_bytes: 0,
+            pending: header.to_vec(),
+        }
     }
 
     pub fn optional(path: PathBuf) -> Self {
@@ -74,24 +84,33 @@ impl Spool {
         }
     }
 
+    /// If it fails, it can be tried again.
     pub fn flush(&mut self) -> io::Result<()> {
         if self.pending.is_empty() && (self.written_bytes.is_some() || self.is_optional && self.prefix.is_none()) {
             return Ok(());
         }
         let fresh = self.written_bytes.is_none();
         let mut file = OpenOptions::new().write(true).create(fresh).truncate(fresh).append(!fresh).open(&self.path)?;
-        let mut length = self.written_bytes.unwrap_or(0);
-        if let Some((source, bytes)) = self.prefix.take() {
-            while length < bytes {
+        let before = self.written_bytes.unwrap_or(0);
+        if std::mem::replace(&mut self.is_torn, true) {
+            file.set_len(before)?;
+        }
+        self.written_bytes = Some(self.append(&mut file, before)?);
+        (self.prefix, self.pending, self.is_torn) = Default::default();
+        Ok(())
+    }
+
+    /// Gives the file's new length.
+    fn append(&self, file: &mut File, mut length: u64) -> io::Result<u64> {
+        if let Some((source, bytes)) = &self.prefix {
+            while length < *bytes {
                 let left = (bytes - length) as usize;
-                if rustix::fs::sendfile(&file, &source, Some(&mut length), left)? == 0 {
+                if rustix::fs::sendfile(&*file, source, Some(&mut length), left)? == 0 {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }
             }
         }
-        let pending = std::mem::take(&mut self.pending);
-        self.written_bytes = Some(length + pending.len() as u64);
-        file.write_all(&pending)
+        file.write_all(&self.pending).map(|()| length + self.pending.len() as u64)
     }
 }
 

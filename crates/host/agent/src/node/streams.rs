@@ -115,8 +115,10 @@ impl Node {
                 let kept = self.stay(id)?;
                 let folder = kept.folder.clone();
                 // A part that has been aborted takes no commands, and its files are complete. Nor does a fenced one.
-                if !matches!(files, Target::Departure) {
-                    let _ = part.command(Command::Status).await;
+                match files {
+                    Target::Departure => {}
+                    Target::Warps | Target::Core { .. } | Target::Files { .. } => _ = part.write_out().await,
+                    _ => part.write_out().await?,
                 }
                 let bytes = match files {
                     Target::Logs(query) => {

@@ -111,6 +111,7 @@ pub(crate) enum Request {
     Extract(ExtractRequest),
     Channel { channel: u64, act: ChannelAct },
     Reading(Responder<Answer>),
+    WriteOut(Responder<()>),
     Fence(Box<FenceRequest>),
 }
 
@@ -279,6 +280,14 @@ impl Part {
     /// Answers [`Answer::At`] with the cluster's present reading, which a part's own status may be far behind.
     pub async fn reading(&self) -> Result<Answer, Error> {
         self.ask(Request::Reading).await
+    }
+
+    /// Makes its files current, which those of an ended part are. It fails if they have no room.
+    pub(crate) async fn write_out(&self) -> Result<(), Error> {
+        match self.ask(Request::WriteOut).await {
+            Err(Error::Ended) => Ok(()),
+            written => written,
+        }
     }
 
     /// Stops a part that should have ended long since, and says why it should.

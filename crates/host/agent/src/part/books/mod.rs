@@ -161,6 +161,12 @@ impl Books {
         self.output.write_out()
     }
 
+    /// The same for a caller, whose look must not end the part. The inner error says that the output has no room yet.
+    pub fn write_out_if_room(&mut self) -> io::Result<io::Result<()>> {
+        self.log.flush()?;
+        lack_of_room(self.output.write_out())
+    }
+
     pub fn write_out_if_much(&mut self) -> io::Result<()> {
         if self.output.unwritten_bytes >= WRITE_AFTER_BYTES { self.write_out() } else { Ok(()) }
     }
@@ -177,5 +183,13 @@ impl Books {
         };
         self.recorder.fill_in(&mut record);
         record
+    }
+}
+
+/// Sets a full disk apart from the errors that end a part.
+pub fn lack_of_room(written: io::Result<()>) -> io::Result<io::Result<()>> {
+    match written {
+        Err(error) if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Err(error),
+        written => Ok(written),
     }
 }

@@ -102,8 +102,9 @@ impl Output {
     }
 
     pub(super) fn write_out(&mut self) -> io::Result<()> {
+        self.spools().try_for_each(|spool| spool.flush())?;
         self.unwritten_bytes = 0;
-        self.spools().try_for_each(|spool| spool.flush())
+        Ok(())
     }
 
     /// Fails if a cleaner has taken any. Only a further write would notice that.
