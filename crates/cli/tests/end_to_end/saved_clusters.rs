@@ -3,9 +3,19 @@
 use crate::{
     moves::{FREE, sameness},
     replay::chatter,
-    support::{Farm, members::*, repository},
+    support::{
+        Farm,
+        members::*,
+        nodes::{Nodes, kill, spawn},
+        repository,
+    },
 };
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    net::{TcpListener, TcpStream},
+    os::unix::fs::PermissionsExt,
+};
 
 #[test]
 fn a_saved_cluster_starts_on_another_farm_at_its_clock_with_its_faults_and_replays_from_boot() {
@@ -128,4 +138,24 @@ fn a_cluster_that_9b1f49ad_saved_is_read_as_its_manual_says_and_refuses_to_run()
         assert!(refusal.contains(why), "{refusal}");
     }
     assert!(farm.lockstep(&["status", "--json"]).json_lines().is_empty());
+}
+
+#[test]
+fn the_start_of_a_saved_cluster_outlasts_a_controller_that_hangs_up_first() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '100']");
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+    nodes.lockstep(&["save", &id, "saved"]).ok();
+    kill(&mut controller);
+    let dying = TcpListener::bind(nodes.controller_address(0)).unwrap();
+    let mut start = spawn(nodes.command(&["start", "saved"]));
+    let is_agents = |caller: &TcpStream| {
+        let mut first = String::new();
+        BufReader::new(caller).read_line(&mut first).is_err() || first.contains("/link/")
+    };
+    dying.incoming().flatten().find(|caller| !is_agents(caller));
+    drop(dying);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    assert!(start.0.wait().unwrap().success());
 }

@@ -17,6 +17,8 @@ impl Client {
 
     /// Stores such a file on the farm, and gives the request that starts it.
     pub async fn upload_saved(&self, path: &Path) -> Result<StartRequest> {
+        // An upload that is cut off does not show that a farm is there, and worth waiting for.
+        self.grant().await?;
         self.patiently(|| async { self.put_for(&["snapshots"], upload::body_of(File::open(path)?)).await }).await
     }
 
