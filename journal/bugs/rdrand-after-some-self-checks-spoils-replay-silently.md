@@ -13,3 +13,4 @@
 **Cost.** Not measured.
 
 **What failed, or was rejected.** See that file.
+A later reading found no new way: the script's reader makes no call and meets no wire between its last read and `rdrand`, so the kernel cannot tell it from one that has more to read.
