@@ -7,6 +7,6 @@
   The agent's bound on the host is as it was: at most 96 MiB and half of `memory` are excused, which is half of what it allows for overshoot. Past that a second process still goes.
   A limit that is lowered excuses nothing, since Linux would have those pages too. A dying process no longer counts against its member, as it never did against its group.
 - **Test:** `memory::what_a_victim_wrote_to_shared_memory_past_the_cap_kills_no_bystander`, which overshoots in one call, and a case in `cgroup_memory.c`, which Linux judges. Both fail without the fix.
-  With eight at once on two cores, the first program failed 2 of 500 runs before, and none of 1,000 after.
+  With eight at once on two cores, the first program failed 2 of 500 runs before, and none of 1,000 after, nor of 600 once the excuse had been narrowed.
 - **Cost:** While a pool has an overshoot, each count lists its pages in each process that maps it. That was not measured.
 - **Rejected, on paper:** No second kill until the member grows again. A new worker would then use the whole pool without growing it, and pass where Linux kills it.
