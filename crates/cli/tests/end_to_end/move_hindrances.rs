@@ -136,3 +136,32 @@ fn a_fork_whose_leader_dies_leaves_its_source_free_to_move() {
     nodes.lockstep(&["drain", "a", "--wait", "--deadline", "45s"]).ok();
     assert_eq!(nodes.finish(&id)["outcome"], "pass");
 }
+
+#[test]
+fn forks_that_stand_still_for_memory_leave_before_the_one_that_is_spared() {
+    let nodes = Nodes::new(1);
+    let set_free = |mib: u64| {
+        nodes.write("next", format!("{} {}", 16u64 << 30, mib << 20));
+        std::fs::rename(nodes.path("next"), nodes.path("memory")).unwrap();
+    };
+    set_free(14_000);
+    let mut agent = nodes.command(&["agent", "--name", "a", "--data", "a", "--cores", "1"]);
+    agent.env("LOCKSTEP_MEMORY_FILE", nodes.path("memory")).stderr(std::fs::File::create(nodes.path("log")).unwrap());
+    let _nodes = (nodes.controller(0, &["--data", "data"]), Running(agent.spawn().unwrap()));
+    nodes.await_host("a", "state", "up");
+    nodes.write("e.toml", napper("e", 3000.0, 0) + "memory = '16MiB'");
+    let source = nodes.lockstep(&["start", "e.toml", "--until", "10ms"]).ok();
+    let copies = nodes.lockstep(&["fork", &source, "--count", "4"]).ok();
+    let spared = copies.lines().min().unwrap();
+    // No move takes a cluster with an open command.
+    let mut exec = nodes.command(&["exec", spared, "m", "--", "sh", "-c", "echo; sleep 3000"]);
+    let mut exec = Running(exec.stdout(Stdio::piped()).spawn().unwrap());
+    exec.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let _other = nodes.agent("b", 4);
+    set_free(1400);
+    eventually("memory is short", || nodes.read("log").contains("forks take turns").then_some(()));
+    nodes.lockstep(&["drain", "a"]).ok();
+    for copy in copies.lines().filter(|copy| *copy != spared) {
+        eventually("it has moved", || (nodes.host_of(copy, 0) == "b").then_some(()));
+    }
+}

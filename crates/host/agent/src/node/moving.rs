@@ -129,7 +129,11 @@ impl Node {
 
     async fn fence(self: &Arc<Self>, id: ClusterId, fork_stop: u64, from: Placement, attempt: Move) -> Result<Answer> {
         self.check_no_streams(id)?;
-        let (stay, (fence, fenced)) = (self.stay(id)?, self.part(id)?.0.fence(Role::Old { fork_stop }).await?);
+        let (stay, part) = (self.stay(id)?, self.part(id)?.0);
+        // Any other stop would bar the move, whose own keeps the part just as still.
+        let brief_stop = self.state.lock().parts.get(&id).map(|held| held.brief_stop.clone());
+        brief_stop.unwrap_or_default().end(&part).await;
+        let (fence, fenced) = part.fence(Role::Old { fork_stop }).await?;
         let departure = Some(Departure { to: attempt.to, fence: fence.clone(), packed: None });
         self.state.lock().parts.entry(id).and_modify(|held| held.departure = departure);
         self.await_decision(&stay, fence, Some(from), attempt);

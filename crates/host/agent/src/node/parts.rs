@@ -73,6 +73,7 @@ pub struct Held {
     pub shed: Option<Cause>,
     /// Set if it may be paused to let another have its core.
     pub turn: Option<Turn>,
+    pub brief_stop: super::shortage::BriefStop,
     pub meter: Meter,
     pub streams: Streams,
     /// Set while a move keeps it fenced.
@@ -98,6 +99,7 @@ impl Held {
             since,
             shed: None,
             turn: None,
+            brief_stop: Default::default(),
             meter,
             streams,
             departure,

@@ -10,7 +10,12 @@ use crate::{
 };
 use futures_util::future::join_all;
 use lockstep_api::{ClusterId, link::PartState};
-use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
+use parking_lot::Mutex;
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 pub const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Callers' requests wait while a cluster stands still, so each stop is short.
@@ -31,7 +36,7 @@ impl Node {
     pub(super) async fn stop_copies_while_short(&self) -> Infallible {
         loop {
             let copies = self.copies_to_stop();
-            let largest_bytes = copies.iter().map(|copy| copy.gauges().memory_bytes.load(Relaxed)).max();
+            let largest_bytes = copies.iter().map(|(copy, _)| copy.gauges().memory_bytes.load(Relaxed)).max();
             if self.keeps_trunks() && is_crowded(memory::measure(), largest_bytes) && self.make_room().await {
                 continue;
             }
@@ -41,7 +46,7 @@ impl Node {
                 tracing::warn!(clusters = copies.len(), "memory is short, so forks take turns");
             }
             if short {
-                join_all(copies.iter().map(stop_briefly)).await;
+                join_all(copies.iter().map(|(copy, stop)| stop.make(copy))).await;
             } else {
                 tokio::time::sleep(CHECK_EVERY).await;
             }
@@ -49,20 +54,35 @@ impl Node {
     }
 
     /// Every host spares its lowest id, so hosts that share clusters cannot stop them all between them.
-    fn copies_to_stop(&self) -> Vec<Part> {
+    fn copies_to_stop(&self) -> Vec<(Part, BriefStop)> {
         let state = self.state.lock();
         let running = state.parts.iter().filter(|(_, held)| held.is_copy && held.state == PartState::Running);
         let spared: Option<&ClusterId> = running.clone().map(|(id, _)| id).min();
-        running.filter(|(id, _)| Some(*id) != spared).filter_map(|(_, held)| held.part.clone()).collect()
+        running
+            .filter(|(id, _)| Some(*id) != spared)
+            .filter_map(|(_, held)| Some((held.part.clone()?, held.brief_stop.clone())))
+            .collect()
     }
 }
 
-/// A cluster that cannot stop in time is given up on, and goes on by itself.
-async fn stop_briefly(part: &Part) {
-    let until = tokio::time::Instant::now() + STOP_FOR;
-    let stopped = tokio::time::timeout_at(until, part.command(Command::ForkStop { lease_ms: STOP_LEASE_MS })).await;
-    tokio::time::sleep_until(until).await;
-    if let Ok(Ok(Answer::Lease { lease, .. })) = stopped {
+/// The lease under which a copy stands still for memory, while it does.
+#[derive(Clone, Default)]
+pub struct BriefStop(Arc<Mutex<Option<u64>>>);
+
+impl BriefStop {
+    /// A cluster that cannot stop in time is given up on, and goes on by itself.
+    async fn make(&self, part: &Part) {
+        let until = tokio::time::Instant::now() + STOP_FOR;
+        let stopped = tokio::time::timeout_at(until, part.command(Command::ForkStop { lease_ms: STOP_LEASE_MS })).await;
+        if let Ok(Ok(Answer::Lease { lease, .. })) = stopped {
+            *self.0.lock() = Some(lease);
+        }
+        tokio::time::sleep_until(until).await;
+        self.end(part).await;
+    }
+
+    pub async fn end(&self, part: &Part) {
+        let Some(lease) = self.0.lock().take() else { return };
         let _ = part.command(Command::Release { lease }).await;
     }
 }
