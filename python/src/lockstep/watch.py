@@ -43,6 +43,8 @@ class Watch:
         """``read`` gives the record, and with ``is_last`` the one to judge by. Another cluster answers for ``past``."""
         self.id = id
         self.is_over = False
+        self.awaits_recovery = False
+        """The check after the test's body has left that to a later one, which no removal spares it."""
         self._read, self._past = read, past
         self._last: Findings | LockstepError | None = None
         self.copies: dict[str, Findings] = {}
@@ -77,7 +79,9 @@ class Watch:
     def untold(self, *, is_final: bool) -> Findings:
         if isinstance(self._last, LockstepError):
             raise self._last
-        found = copy.copy(self._last) or Findings(self._read(is_last=True, may_put_off=not is_final))
+        if (found := copy.copy(self._last)) is None:
+            record = self._read(is_last=True, may_put_off=not is_final)
+            found, self.awaits_recovery = Findings(record), bool(record.get("unrecovered"))
         if self._past and self._past.is_unknown and found.reasons[:1] == self._past.reasons[:1]:
             found.is_unknown = False
         past = self._past.broken if self._past else {}

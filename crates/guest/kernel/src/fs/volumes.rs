@@ -23,7 +23,10 @@ const KEPT_FILES: [&str; 4] = ["/etc/hostname", "/etc/hosts", "/etc/resolv.conf"
 /// A second root on the disk, which has the volumes' folders. No path leads there, so no mount covers them.
 static STORE: Global<RefCell<Option<Rc<Dentry>>>> = Global::new(RefCell::new(None));
 /// The latest mount for each of the service's, by its place among them.
-static MOUNTED: Global<RefCell<BTreeMap<usize, Weak<Mount>>>> = Global::new(RefCell::new(BTreeMap::new()));
+static MOUNTED: Global<RefCell<BTreeMap<usize, Mounted>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+/// With the path at which it was made.
+type Mounted = (Weak<Mount>, Vec<u8>);
 
 /// The folder that the image has at a path, or a numbered copy of it.
 fn of_image(path: &str, copy: Option<u16>) -> Option<Rc<Inode>> {
@@ -80,7 +83,7 @@ pub(super) fn offer_shared(mounts: &[service::Mount]) {
 }
 
 fn mounted(nth: usize) -> Option<Rc<Mount>> {
-    MOUNTED.borrow().get(&nth)?.upgrade().filter(|mount| mount.root().is_within(&root()))
+    MOUNTED.borrow().get(&nth)?.0.upgrade().filter(|mount| mount.root().is_within(&root()))
 }
 
 /// The path of a volume that has yet to be mounted in, at or above this one.
@@ -99,27 +102,29 @@ pub fn missing_volume(path: &str) -> Option<String> {
 
 /// Mounts those that are not there. It waits for the members that it shares volumes with.
 ///
-/// A dependency may yet make a part of a shared volume or point a link elsewhere, so before the start such a mount is
-/// put off, with those in it. It says whether any was. As in Docker, each start mounts what has a part's name by then.
+/// A dependency may yet make a part of a shared volume or point a link elsewhere, and must find no mount's place there. So
+/// before the start such a mount is put off, with those in it. It says whether any was. As in Docker, each start mounts
+/// what has a part's name by then, at what has its place's name.
 pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
     let (boot, mut put_off) = (machine::boot(), Vec::<String>::new());
     for (nth, wanted) in boot.service.mounts.iter().enumerate() {
         let failure = |error| format!("cannot mount {}: {error:?}", wanted.path);
         if let Some(old) = mounted(nth) {
-            if !has_started || !may_go_stale(wanted) || !is_replaced(wanted, &old).map_err(failure)? {
+            let has_moved = MOUNTED.borrow()[&nth].1 != old.root().spell(&root());
+            if !has_started || !(has_moved || may_go_stale(wanted) && is_replaced(wanted, &old).map_err(failure)?) {
                 continue;
             }
             old.dissolve();
         }
         let is_unready = |it: service::Sharing| vfs::shared::has_plain_part(it.volume, &wanted.subpath) == Ok(false);
         if put_off.iter().any(|outer| wanted.path.starts_with(outer))
-            || !has_started && wanted.shared.is_some_and(is_unready)
+            || !has_started && (lies_in_shared(wanted) || wanted.shared.is_some_and(is_unready))
         {
             put_off.push(format!("{}/", wanted.path));
             continue;
         }
         let mount = mount(wanted).map_err(failure)?;
-        MOUNTED.borrow_mut().insert(nth, Rc::downgrade(&mount));
+        MOUNTED.borrow_mut().insert(nth, (Rc::downgrade(&mount), mount.root().spell(&root())));
     }
     if boot.service.read_only && put_off.is_empty() {
         root().mount.forbid_writes();
@@ -147,8 +152,7 @@ pub fn show_volumes() {
         boot.service.mounts.iter().enumerate().filter(|(nth, it)| is_own(it) || MOUNTED.borrow().contains_key(nth));
     for (_, wanted) in had {
         // Nothing can be made in a shared volume without its lease.
-        let is_outer = |it: &service::Mount| it.shared.is_some() && wanted.path.starts_with(&format!("{}/", it.path));
-        if find_as_kernel(wanted.path.as_bytes()).is_ok() || !boot.service.mounts.iter().any(is_outer) {
+        if find_as_kernel(wanted.path.as_bytes()).is_ok() || !lies_in_shared(wanted) {
             // A disk that has been wiped has none.
             _ = mount(wanted);
         }
@@ -158,6 +162,11 @@ pub fn show_volumes() {
 pub(super) fn forget() {
     MOUNTED.take();
     STORE.take();
+}
+
+fn lies_in_shared(wanted: &service::Mount) -> bool {
+    let is_outer = |it: &service::Mount| it.shared.is_some() && wanted.path.starts_with(&format!("{}/", it.path));
+    machine::boot().service.mounts.iter().any(is_outer)
 }
 
 fn is_own(wanted: &service::Mount) -> bool {

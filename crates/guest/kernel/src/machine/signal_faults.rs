@@ -62,17 +62,8 @@ struct End {
     /// Those that may pass the code on, and what is left of the time for that.
     ancestors: Vec<Weak<Process>>,
     left_ns: u64,
-    /// If its code is 0 only because a shell may have dropped the real one.
-    dropped: Option<Dropped>,
-}
-
-/// Where a process ran whose code a shell may drop. A success after its end is no doubt if a check has come between.
-#[derive(Clone, Copy, PartialEq)]
-enum Dropped {
-    /// Only an assertion counts as one, since the end of a filter or of a program that tidies up tells nothing.
-    InPipeline,
-    /// So does any other program that the shell runs to its end.
-    InBackground,
+    /// Its code is 0 only because a `wait` may drop the real one, so a check that follows ends the doubt.
+    awaits_check: bool,
 }
 
 impl End {
@@ -86,7 +77,7 @@ impl End {
             is_doubtful,
             ancestors,
             left_ns: PASSED_ON_NS,
-            dropped: None,
+            awaits_check: false,
         }
     }
 
@@ -267,13 +258,16 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     if is_by_fault {
         ends.push(End::new(process, code, is_doubtful));
         let is_filtered = HITS.borrow().iter().find(is_its_hit).is_some_and(|hit| hit.is_filtered);
-        ends.extend(is_filtered.then(|| End { dropped: Some(Dropped::InPipeline), ..End::new(process, 0, false) }));
+        ends.extend(is_filtered.then(|| End::new(process, 0, false)));
     }
 }
 
 /// A bare `wait` gives 0 however the shell's jobs have ended.
 fn note_background_end(process: &Process, status: Status, fatal: Option<Sender>) {
-    let Some(parent) = process.parent().filter(|_| have_hit()) else { return };
+    if !have_hit() {
+        return;
+    }
+    let parent = process.parent();
     let (code, ends) = (status.shell_code(), &mut *ENDS.borrow_mut());
     let has_exited = matches!(status, Status::Exited(_));
     let is_for = |hit: &Hit| match fatal {
@@ -283,15 +277,22 @@ fn note_background_end(process: &Process, status: Status, fatal: Option<Sender>)
     };
     let is_by_fault = HITS.borrow().iter().any(|hit| core::ptr::eq(hit.process.as_ptr(), process) && is_for(hit))
         || ends.iter().any(|end| code != 0 && end.code == code && end.left_ns > 0 && end.descends_from(process));
-    let is_over = |end: &End| end.left_ns == 0 || end.descends_from(&parent) && !end.descends_from(process);
-    if !is_by_fault && has_exited {
-        ends.retain(|end| end.dropped != Some(Dropped::InBackground) || !is_over(end));
-    } else if is_by_fault
-        && process.signals.seems_in_background()
-        && SHELLS.iter().any(|name| parent.is_named(name.as_bytes()))
-    {
-        ends.push(End { dropped: Some(Dropped::InBackground), ..End::new(process, 0, false) });
+    // One that has waited for the dead process is no check, unless it has become another program since.
+    let has_waited = |end: &End| end.left_ns > 0 && end.descends_from(process) && process.loaded_ns() < end.at_ns;
+    let is_over = |end: &End| {
+        end.left_ns == 0 || end.descends_from(process) || parent.as_ref().is_some_and(|it| end.descends_from(it))
+    };
+    if !is_by_fault && has_exited && !ends.iter().any(has_waited) {
+        ends.retain(|end| !end.awaits_check || !is_over(end));
+    } else if is_by_fault && process.signals.seems_in_background() && parent.is_some_and(|parent| is_shell(&parent)) {
+        ends.push(End { awaits_check: true, ..End::new(process, 0, false) });
     }
+}
+
+/// By its program's file, since one that runs a script has that script's name.
+fn is_shell(process: &Process) -> bool {
+    let place = process.program().and_then(|it| crate::vfs::location_of(&it.file).as_last_seen().dentry.place());
+    place.is_some_and(|(_, name)| SHELLS.iter().any(|shell| *name == *shell.as_bytes()))
 }
 
 /// Sees what each process writes as assertions. One that is only declared has not been hit.
@@ -299,7 +300,7 @@ pub(super) fn note_assertions(process: &Process, text: &[u8]) {
     let is_hit =
         || [&b"\"hit\":true"[..], b"\"hit\": true"].iter().any(|it| text.windows(it.len()).any(|part| part == *it));
     ENDS.borrow_mut()
-        .retain(|end| end.dropped.is_none() || end.launch != process.launch.id() || end.left_ns > 0 && !is_hit());
+        .retain(|end| !end.awaits_check || end.launch != process.launch.id() || end.left_ns > 0 && !is_hit());
 }
 
 /// Whether a launched command, which has just exited with 0, may have done so because a fault asked for an end.

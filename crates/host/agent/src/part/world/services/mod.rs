@@ -65,8 +65,7 @@ impl Services {
 impl World {
     pub(super) fn next_service_tick_ns(&self) -> u64 {
         let Services { states, setup, tests, .. } = &self.services;
-        let due_ns =
-            (0..).zip(states).filter(|(it, _)| !self.is_retired(*it)).map(|(it, state)| state.due_ns(self.life(it)));
+        let due_ns = states.iter().zip(&self.lives).map(|(state, life)| state.due_ns(life));
         due_ns.chain([setup.due_ns(), tests.due_ns()]).fold(NEVER, u64::min)
     }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub struct Errors {
     /// Until it has recovered: when the first came, and the code of the last.
     failing: Option<(u64, i32)>,
-    /// How long it must run for that.
+    /// How long it must run for that, or 0 once it has.
     needed_ns: u64,
     /// Its two longest runs that ended in an error with no fault to blame, the longer first.
     longest_ns: [u64; 2],
@@ -30,6 +30,11 @@ impl Errors {
     }
 
     pub fn recover(&mut self) {
+        (self.failing, self.needed_ns) = (None, 0);
+    }
+
+    /// Nothing starts it again, so its exit is judged by itself.
+    pub fn give_up(&mut self) {
         self.failing = None;
     }
 }
@@ -107,20 +112,13 @@ impl World {
         self.first_unrecovered().is_some() && self.plan.episode.upgraded_from.is_none()
     }
 
-    /// A run that goes on for a recovery judges only the exits of services that have had errors. The end of the tests, or
+    /// A run that goes on for a recovery judges only the exits of services that have not recovered. The end of the tests, or
     /// the undoing of their faults, may well end others.
     pub(in super::super) fn comes_too_late(&self, Failure { at_ns, member, cause, .. }: &Failure) -> bool {
         self.services.is_past_verdict
             && *cause == Cause::Exited
             && self.services.states[usize::from(*member)].errors.needed_ns == 0
             && self.verdict_ns().is_some_and(|verdict_ns| verdict_ns < *at_ns)
-    }
-
-    /// No policy runs the checks again once they have passed.
-    pub(super) fn is_retired(&self, member: u16) -> bool {
-        self.services.is_past_verdict
-            && self.plan.episode.members[usize::from(member)].verdict
-            && !self.life(member).is_running()
     }
 
     pub(in super::super) fn is_past_verdict(&self) -> bool {

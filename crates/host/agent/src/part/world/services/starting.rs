@@ -128,10 +128,11 @@ impl World {
             (self.will_restart(member, code), self.plan.episode.members[usize::from(member)].may_crash);
         let state = self.services.states.get_mut(usize::from(member))?;
         state.ran_ns = [since_ns, now_ns];
-        if !restarts || code == 0 && !by_fault {
+        if code == 0 && !by_fault {
             state.errors.recover();
         }
         if !restarts {
+            state.errors.give_up();
             state.has_started = true;
             return None;
         }
@@ -187,9 +188,6 @@ impl World {
     pub(super) fn start_services(&mut self, now_ns: u64) {
         let plan = self.plan.clone();
         for (member, spec) in (0..).zip(&plan.episode.members) {
-            if self.is_retired(member) {
-                continue;
-            }
             let (life, state) = (&self.lives[usize::from(member)], &mut self.services.states[usize::from(member)]);
             let is_due = match life.command() {
                 Command::Held => self.await_dependencies(member),
