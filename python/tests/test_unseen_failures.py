@@ -353,6 +353,7 @@ def test_a_recovery_is_awaited_only_once_a_fixtures_hold_has_ended(pytester: pyt
         def held(cluster):
             with cluster.hold():
                 yield
+            cluster.remove()
 
         @pytest.mark.episode("c.yaml", images="images", until=1)
         def test_it(held): pass

@@ -499,12 +499,12 @@ fn a_wipe_is_owed_if_mkdir_meets_a_spared_folder_and_nobody_asks_what_that_is() 
 fn a_run_that_goes_on_for_a_recovery_judges_no_other_exit() {
     let again = json!({"restart": "on-failure:3"});
     let app = |then: &str| service(&format!("mkdir /once && exit 1; {then}"), again.clone());
-    let tests = service("echo ran; sleep 10", json!({"restart": "always"}));
+    let tests = service("mkdir /once; sleep 10", json!({"restart": "always"}));
     let (worker, looping) =
         (service("sleep 15; false", json!({})), service("mkdir /once; sleep 15; false", json!({"restart": "always"})));
     let keys = "fork_at = '0s'\nservice.tests.verdict = true";
     let scratch = project(json!({"app": app("sleep 1d"), "tests": tests, "worker": worker, "looping": looping}), &[]);
-    assert_eq!(scratch.ends(keys, "pass", "").stdout("e", "tests"), "ran\n");
+    scratch.ends(keys, "pass", "");
     project(json!({"app": app("sleep 15; false"), "tests": tests, "worker": worker}), &[]).ends(
         keys,
         "fail",
@@ -534,8 +534,26 @@ fn a_faults_start_gives_a_policy_all_its_tries_again() {
 }
 
 #[test]
+fn a_service_that_has_recovered_may_exit_after_the_verdict() {
+    let app = service("mkdir /once || exec sleep 1d; sleep 80; false", json!({"restart": "on-failure"}));
+    let worker = service("mkdir /once && exit 1; sleep 110; false", json!({"restart": "on-failure:1"}));
+    let services = json!({"app": app, "worker": worker, "tests": service("sleep 100", json!({}))});
+    project(services, &[]).ends("fork_at = '0s'\nservice.tests.verdict = true", "pass", "");
+}
+
+#[test]
+fn a_mounts_place_is_made_at_each_start_and_no_sooner() {
+    let job = setting_up("sleep 1; mkdir /v/app", json!({"volumes": ["v:/v"]}));
+    let after_job = json!({"job": {"condition": "service_completed_successfully"}});
+    let keys = json!({"volumes": ["v:/v", "./own:/v/app/own"], "depends_on": after_job, "restart": "always"});
+    let app = service("cat /v/app/own; [ -e /v/old ] && exec sleep 1d; mv /v/app /v/old", keys);
+    let scratch = project(json!({"job": job, "app": app}), &[]);
+    assert_eq!(scratch.write("own", "own\n").ends("duration = '9s'", "pass", "").stdout("e", "app"), "own\nown\n");
+}
+
+#[test]
 fn each_start_mounts_what_a_path_leads_to_by_then() {
-    let change = "cd /d; sleep 1; sed -i s/old/new/ file; mv dir gone; mkdir dir; echo new > dir/file; rm /v/*";
+    let change = "cd /d; sleep 1; sed -i s/old/new/ file; mv dir gone; mkdir dir; echo new > dir/file; rm -f /v/*";
     let job = service(change, json!({"volumes": ["./d:/d", "v:/v"]}));
     let after_job = json!({"job": {"condition": "service_completed_successfully"}});
     let parts = json!({"volumes": ["./d/file:/file", "./d/dir:/dir", "./own:/dir/own"], "depends_on": after_job});
