@@ -3,6 +3,6 @@
 - **Found by:** The tester of the latest fixes to verdicts, a model.
 - **How it showed:** A verdict member that runs `writer | tee log; check` is `incomplete` if a `signal` fault kills the writer, though the check passes.
 - **Cause:** 25d816c1 takes no verdict from such a pipeline within 1 s.
-- **Fix:** In part: [an assertion after the death](driver-that-dies-of-a-term-under-wait-passes.md) now lifts the doubt, which mends the tester's script. It is open for a quick check that makes none.
-- **Test:** Its script, in `reproducers/open`. It now makes no assertion.
-- **What failed, or was rejected:** To let any later program count would pass `driver | tee log; gzip log` with its driver dead, which the kernel cannot tell from a check. It was not built.
+- **Fix:** None: it is open.
+- **Test:** Its script, in `reproducers/open`.
+- **What failed, or was rejected:** An assertion after the death lifted the doubt for a while. A tester, a model, got a false pass from the dead driver's own old assertion, which its filter flushed, so that was undone. To let any later program count would pass `driver | tee log; gzip log` with its driver dead, which the kernel cannot tell from a check. It was not built.

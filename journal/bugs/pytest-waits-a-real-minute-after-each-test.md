@@ -3,6 +3,6 @@
 - **Found by:** A tester of Compose projects and pytest, a model.
 - **How it showed:** A service had exited once at its boot, and a fixture kept a connection through `forward`. Each test took 60 s, and 0.4 s in 9b1f49ad.
 - **Cause:** The check after the body [ran the cluster on](crash-loop-passes-a-short-pytest-test.md) for that service's recovery, while the connection forbade warps.
-- **Fix:** Under a hold of the test's own process, that wait is left to the teardown's check.
+- **Fix:** Under a hold of the test's own process, that wait is left to the teardown's check. A fixture's `remove()` at first spared the cluster that check, as a tester showed, and no longer does.
 - **Test:** `test_a_recovery_is_awaited_only_once_a_fixtures_hold_has_ended`.
 - **Cost:** A crash loop in such a test is an error of its teardown, and no failure of its body.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A verdict member that runs `writer | tee log; check` is `incomplete` if a `signal` fault kills the writer, and the check passes within a second and makes no assertion.
+# Known issue: A verdict member that runs `writer | tee log; check` is `incomplete` if a `signal` fault kills the writer, and the check passes within a second.
 # CONTROL=1 leaves the trigger out. Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 command -v "$LOCKSTEP_BIN" > /dev/null || { echo "it needs LOCKSTEP_BIN"; exit 2; }
