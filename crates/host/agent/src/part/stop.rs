@@ -23,7 +23,7 @@ pub struct Stop<'a> {
 
 impl Stop<'_> {
     pub fn carry_out(mut self, endpoint: &PartEndpoint, payload: &[u8]) -> Flow {
-        let at_ns = self.at_ns;
+        let (at_ns, stood_still) = (self.at_ns, self.books.world.control.is_stopped_for_fork());
         let members = self.books.world.plan.names.len();
         let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
         self.books.world.submit(asked.ok_or_else(|| Ending::failure(Cause::Broken, "a peer sent a garbled request"))?);
@@ -60,6 +60,9 @@ impl Stop<'_> {
                 (Some(Waiter::Caller(answer)), Some(why)) => drop(answer.send(Err(Error::Refused(why)))),
                 (waiter, _) => done.extend(waiter),
             }
+        }
+        if stood_still || self.books.world.control.is_stopped_for_fork() {
+            self.upkeep.count_real_time(self.books, !self.books.world.control.paused);
         }
         self.tend_services()?;
         self.callers.note_pause(self.books, at_ns, was_steered);

@@ -47,6 +47,9 @@ impl Upkeep {
         if let Some(ending) = turns.first_death(&books.world) {
             return Err(ending);
         }
+        if books.world.control.is_stopped_for_fork() && !books.world.plan.is_spread() {
+            self.count_real_time(books, !books.world.control.paused);
+        }
         self.check_real_limit(books);
         let check = real_ns / SPOT_CHECK_NS;
         if std::mem::replace(&mut self.spot_check, check) != check && !books.world.members.is_empty() {
@@ -79,9 +82,15 @@ impl Upkeep {
         gauges.processes.store(turns.slots.iter().map(|slot| slot.guest.process_count()).sum(), Ordering::Relaxed);
     }
 
-    pub fn set_running(&self, books: &mut Books, turns: &mut Turns, running: bool) -> io::Result<()> {
-        books.report.set_running(running);
+    /// The time for which the farm holds a cluster at a fork stop is not the cluster's own. The deadline stays set, in case
+    /// a peer never lets that stop end, so call this again at each sign that it can.
+    pub fn count_real_time(&self, books: &mut Books, running: bool) {
+        books.report.set_running(running && !books.world.control.is_stopped_for_fork());
         self.mailbox.deadline.set_limit(real_limit(books).filter(|_| running));
+    }
+
+    pub fn set_running(&self, books: &mut Books, turns: &mut Turns, running: bool) -> io::Result<()> {
+        self.count_real_time(books, running);
         // Forks and kept trunks go by these figures. Whatever is amiss is found again at the member's next turn.
         for (slot, own) in turns.slots.iter_mut().enumerate() {
             if !running && own.memory.is_stale() {
@@ -105,4 +114,47 @@ fn real_limit(books: &Books) -> Option<Due> {
         cause: Cause::RealLimit,
         reason,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Answer, Command, Host, HostConfig, PartSpec};
+    use lockstep_episode::{Episode, Member, Warp};
+
+    #[tokio::test]
+    async fn real_time_is_not_counted_at_a_fork_stop_and_is_again_after_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = folder.path().join("scratch");
+        let host = Host::new(HostConfig { scratch, flush_before_resume: false, cores: None, network: None }).unwrap();
+        let episode = Episode { warp: Warp::Off, ..Episode::new("e", vec![Member::new("m", ["sleep", "999"])]) };
+        let spec = PartSpec {
+            cluster: "c".to_owned(),
+            submitted: episode.members.clone(),
+            episode,
+            replay: None,
+            hosts: Vec::new(),
+            part: 0,
+            placement: vec![0],
+            epoch_ns: 0,
+            until_ns: None,
+            steered: true,
+            own_seed: None,
+            folder: folder.path().join("part"),
+        };
+        let part = host.start(spec).unwrap();
+        let wall_ns = async || match part.command(Command::Record).await {
+            Ok(Answer::Record(record)) => record.wall_ns,
+            other => panic!("{other:?}"),
+        };
+        let Ok(Answer::Lease { lease, .. }) = part.command(Command::ForkStop { lease_ms: 600_000 }).await else {
+            panic!("it has not stopped")
+        };
+        let stopped_ns = wall_ns().await;
+        assert_eq!(wall_ns().await, stopped_ns);
+        part.command(Command::Release { lease }).await.unwrap();
+        // Its answer comes once the fork stop has ended.
+        part.command(Command::Resume { until_ns: None }).await.unwrap();
+        assert!(wall_ns().await > stopped_ns);
+        part.remove().await;
+    }
 }
