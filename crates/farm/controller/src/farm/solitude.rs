@@ -6,8 +6,14 @@
 //!
 //! A caller may be on the leader's side of a cut, and several hosts seldom stop at once. So if they fall silent together,
 //! callers' clusters are spared whoever is heard: those cannot run again, and no host is left to take their place.
+//!
+//! Some hosts may be on the leader's side too. So it also offers its place if it misses more hosts than it hears, and
+//! spares callers' clusters if it hears only agents on its own machine.
 
-use super::leader::Leader;
+use super::{
+    leader::Leader,
+    state::{Farm, Host},
+};
 use crate::store::Write;
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Result,
@@ -58,6 +64,20 @@ impl Cut {
     /// Whether nobody has been heard for as long as hosts need to come back.
     fn is_lasting(&self, now: Instant) -> bool {
         self.over_at >= Some(now + FINDING_TIME)
+    }
+}
+
+impl Farm {
+    /// It takes a majority, or the two sides of a cut would take the lead from each other for ever.
+    fn misses_most_hosts(&self) -> bool {
+        let count = |is: fn(&Host) -> bool| self.hosts.values().filter(|host| is(host)).count();
+        count(Host::is_missed) > count(Host::is_heard)
+    }
+
+    /// How many hosts on other machines are missed, unless one of those machines is reached.
+    fn missed_elsewhere(&self) -> usize {
+        let others = || self.hosts.values().filter(|host| !host.is_local);
+        if others().any(Host::is_reached) { 0 } else { others().filter(|host| host.is_missed()).count() }
     }
 }
 
@@ -112,7 +132,7 @@ impl Leader {
         let is_shared = self.journal.state().leader.as_ref().is_some_and(|own| own.renews);
         let nonce = is_shared.then(|| self.journal.nonce());
         let (mut joined, mut has_told, mut cut) = (pin!(self.joined.notified()), None, Cut::default());
-        let (mut cut_from_hosts, mut fell_together) = (Cut::default(), None);
+        let (mut cut_from_hosts, mut fell_together, mut others_fell) = (Cut::default(), None, false);
         loop {
             tokio::time::sleep(LOOK_GAP).await;
             let hears = self.farm().hosts.values().any(|host| host.is_heard());
@@ -126,12 +146,17 @@ impl Leader {
                 || self.farm().hosts.values().filter(|it| !it.has_hung_up && it.record.lost_at_s.is_none()).count();
             fell_together = (!hears && !self.controller.config.has_own_hosts)
                 .then(|| fell_together.unwrap_or_else(|| silent() > 1));
-            self.farm().spares_callers = cut_from_hosts.is_on(now, fell_together == Some(true), None);
+            let missed = self.farm().missed_elsewhere();
+            others_fell = hears && (missed > 1 || others_fell && missed > 0);
+            self.farm().spares_callers = cut_from_hosts.is_on(now, fell_together == Some(true) || others_fell, None);
             if cut.is_lasting(now) {
                 self.doubts_callers.notify_waiters();
             }
 
-            let is_alone = !hears && (joined.as_mut().enable() || self.since.elapsed() >= SILENCE);
+            let is_alone = match hears {
+                true => self.farm().misses_most_hosts(),
+                false => joined.as_mut().enable() || self.since.elapsed() >= SILENCE,
+            };
             if let Some(nonce) = nonce.filter(|_| has_told.replace(is_alone) != Some(is_alone)) {
                 let key = KEY.to_owned();
                 self.journal.write([if is_alone { Write::put(key, &nonce) } else { Write::Delete(key) }]);

@@ -54,7 +54,7 @@ async fn until(leader: &Leader, done: impl Fn(&super::Farm) -> bool) {
 
 pub struct Stores {
     controller: Arc<Controller>,
-    state: Arc<RwLock<State>>,
+    pub state: Arc<RwLock<State>>,
     folder: tempfile::TempDir,
 }
 

@@ -8,7 +8,7 @@ use lockstep_api::{
 };
 use lockstep_placing::Offer;
 use serde::{Deserialize, Serialize};
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, net::UdpSocket, sync::Arc, time::Duration};
 
 pub const HOST_FOLDER: &str = "host/";
 
@@ -40,6 +40,8 @@ pub enum Presence {
 pub struct Host {
     pub record: HostRecord,
     pub link: Option<Arc<Link>>,
+    /// Its address is one of the leader's own, so it is heard in any cut.
+    pub is_local: bool,
     /// For how long the leader could have heard it, and has not.
     pub silence: Duration,
     /// It closed its link while it was still heard, as an agent that is killed does.
@@ -62,6 +64,7 @@ pub fn host_key(name: &str) -> String {
 impl Host {
     pub fn new(record: HostRecord) -> Self {
         Self {
+            is_local: UdpSocket::bind((record.agent.address.ip(), 0)).is_ok(),
             record,
             link: None,
             silence: Duration::ZERO,
@@ -80,6 +83,16 @@ impl Host {
 
     pub fn is_heard(&self) -> bool {
         self.link.is_some() && self.silence < SILENCE
+    }
+
+    /// Whether it has fallen silent as it would in a cut, and is not yet lost.
+    pub fn is_missed(&self) -> bool {
+        self.silence >= SILENCE && !self.has_hung_up && self.record.lost_at_s.is_none()
+    }
+
+    /// Whether its agent is heard, or its machine has shown that the silence is the agent's own.
+    pub fn is_reached(&self) -> bool {
+        self.is_heard() || self.is_missed() && matches!(self.presence(), Some(Presence::Gone | Presence::Stalled))
     }
 
     pub fn note_knock(&mut self, found: Presence) {

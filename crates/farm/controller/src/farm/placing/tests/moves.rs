@@ -160,6 +160,40 @@ async fn hosts_that_fall_silent_together_keep_callers_clusters_for_ten_minutes_w
 }
 
 #[tokio::test]
+async fn a_leader_that_hears_only_its_own_machine_offers_its_place_and_keeps_callers_clusters() {
+    // Whether the local host's silent peers are local too, how many they are, and whether it offers its place and keeps them.
+    for (are_local, idle, expected) in [(false, 1, (true, true)), (true, 1, (true, false)), (false, 0, (false, false))]
+    {
+        let stores = Stores::new();
+        stores.state.write().leader =
+            Some(lockstep_state::Candidate { url: String::new(), lock: 1, home: None, renews: true });
+        let work = async |leader: &Arc<Leader>| {
+            start(leader, &mut FakeAgent::join(leader, "holder"), 0).await;
+            (0..idle).for_each(|_| drop(FakeAgent::join(leader, "idle")));
+            leader.farm().hosts.iter_mut().for_each(|(_, host)| host.is_local = are_local);
+            let local = FakeAgent::join(leader, "local");
+            tokio::time::pause();
+            let watch = async {
+                let mut has_offered = false;
+                for _ in 0..60 {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    local.report_disk(1 << 30);
+                    has_offered |= crate::farm::hears_no_host(&stores.state.read());
+                }
+                (has_offered, leader.farm().hosts["holder"].record.lost_at_s.is_none())
+            };
+            tokio::select! {
+                never = Hosts::of(leader).keep_watching_leases() => match never {},
+                never = leader.keep_listening() => match never {},
+                found = watch => found,
+            }
+        };
+        assert_eq!(stores.term(usize::MAX, work).await, Some(expected));
+        tokio::time::resume();
+    }
+}
+
+#[tokio::test]
 async fn the_only_host_that_was_lost_brings_a_callers_cluster_back_unless_somebody_has_needed_an_answer() {
     for (is_asked, incarnation, lives) in [(false, 1, true), (true, 1, false), (false, 2, false)] {
         let work = async |leader: &Arc<Leader>| {
