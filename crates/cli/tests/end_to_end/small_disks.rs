@@ -262,3 +262,22 @@ fn neither_a_look_nor_a_move_costs_a_paused_cluster_on_a_full_disk() {
         assert_eq!(nodes.lockstep(&["logs", id, "m"]).ok().lines().count(), 100_000);
     }
 }
+
+#[test]
+fn looks_at_forks_leave_the_disk_to_running_clusters() {
+    let nodes = Nodes::new(1);
+    let (_controller, agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    nodes.write("e.toml", shell("yes $(seq -s. 300) | head -c 3M; sleep 999"));
+    let source = nodes.lockstep(&["start", "e.toml", "--until", "500s", "--fresh"]).ok();
+    let (copy, whole) =
+        (nodes.lockstep(&["fork", &source, "--paused"]).ok(), nodes.lockstep(&["logs", &source, "m"]).ok());
+    let disk = format!("/proc/{}/cwd/small", agent.0.id());
+    let free_bytes = || rustix::fs::statvfs(&disk).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    // The copy would fit, but not beside the reserve of 12 MiB.
+    fs::write(format!("{disk}/filler"), vec![0; free_bytes() as usize - (8 << 20)]).unwrap();
+    assert_eq!(nodes.status(&copy)["state"], "paused");
+    assert!(nodes.lockstep(&["logs", &copy, "m"]).exits(3).stderr.contains("for running clusters"));
+    assert!(free_bytes() > 7 << 20);
+    fs::remove_file(format!("{disk}/filler")).unwrap();
+    assert!(whole.len() >= 3 << 20 && nodes.lockstep(&["logs", &copy, "m"]).ok() == whole);
+}

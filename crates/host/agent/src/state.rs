@@ -17,6 +17,15 @@ pub enum Error {
     /// The host failed to do it.
     #[error("{0}")]
     Host(String),
+    /// A file that a caller has asked for could not be written.
+    #[error("its host cannot write the cluster's files: {1}")]
+    Unwritten(lockstep_api::ErrorKind, String),
+}
+
+impl Error {
+    pub(crate) fn unwritten(error: std::io::Error) -> Self {
+        Self::Unwritten((&error).into(), error.to_string())
+    }
 }
 
 impl From<std::io::Error> for Error {

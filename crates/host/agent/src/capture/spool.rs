@@ -56,6 +56,10 @@ impl Spool {
         self.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
     }
 
+    pub fn shared_bytes(&self) -> u64 {
+        self.prefix.as_ref().map_or(0, |(_, bytes)| *bytes)
+    }
+
     /// The contents of a [fork](Self::fork).
     pub fn reader(&self) -> impl Read {
         Prefix { of: self, offset: 0 }.chain(&self.pending[..])
@@ -133,7 +137,7 @@ impl Read for Prefix<'_> {
 /// Of a [fork](Spool::fork), and without its contents.
 impl Serialize for Spool {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let bytes = self.prefix.as_ref().map_or(0, |(_, bytes)| *bytes) + self.pending.len() as u64;
+        let bytes = self.shared_bytes() + self.pending.len() as u64;
         (self.name(), self.is_optional, bytes).serialize(to)
     }
 }

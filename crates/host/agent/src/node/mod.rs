@@ -223,6 +223,7 @@ impl From<crate::Error> for Error {
             crate::Error::Refused(_) | crate::Error::LeaseLost | crate::Error::Ended => ErrorKind::Conflict,
             crate::Error::NoRoom { .. } => ErrorKind::NoRoom,
             crate::Error::Host(_) => ErrorKind::Internal,
+            crate::Error::Unwritten(kind, _) => kind,
         }
         .because(error)
     }

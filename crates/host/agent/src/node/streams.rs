@@ -117,7 +117,9 @@ impl Node {
                 // A part that has been aborted takes no commands, and its files are complete. Nor does a fenced one.
                 match files {
                     Target::Departure => {}
-                    Target::Warps | Target::Core { .. } | Target::Files { .. } => _ = part.write_out().await,
+                    Target::Warps | Target::Core { .. } | Target::Files { .. } | Target::Recording => {
+                        _ = part.command(Command::Status).await
+                    }
                     _ => part.write_out().await?,
                 }
                 let bytes = match files {

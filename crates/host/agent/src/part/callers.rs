@@ -295,7 +295,7 @@ impl Callers {
                     self.fence = Some(request);
                     break;
                 }
-                Request::WriteOut(answer) => drop(answer.send(books.write_out_if_room()?.map_err(Error::from))),
+                Request::WriteOut(answer) => drop(answer.send(books.write_out_if_room()?.map_err(Error::unwritten))),
                 Request::Reading(answer) => self.unread.push((0, AtReading::IsTold, answer)),
             }
         }
@@ -364,7 +364,7 @@ impl Callers {
                 return Ok(());
             }
             Command::Status | Command::StatusAt { .. } => {
-                Ok(Answer::Status(books.write_out_if_room().map(|_| status(books))?))
+                Ok(Answer::Status(books.write_out_if_cheap().map(|()| status(books))?))
             }
             Command::StatusAtPause => {
                 self.at_pause.clone().map_or_else(|| refused("the cluster is running"), |it| Ok(Answer::Status(it)))
@@ -372,11 +372,11 @@ impl Callers {
             Command::SaveRecording if books.world.control.paused => {
                 turns.settle_bursts(books)?;
                 let saved = lack_of_room(books.recorder.save(&books.world, &books.output.folder, clock_ns, None))?;
-                saved.map(|()| Answer::Done).map_err(Error::from)
+                saved.map(|()| Answer::Done).map_err(Error::unwritten)
             }
             Command::SaveRecording => refused("the cluster is running: pause it first"),
             Command::Record => {
-                let mut record = books.write_out_if_room().map(|_| books.snapshot())?;
+                let mut record = books.write_out_if_cheap().map(|()| books.snapshot())?;
                 record.first_failure = books.world.first_failure();
                 record.first_missed_fault = books.world.first_missed_fault(clock_ns);
                 record.unrecovered = books.world.failing_service();

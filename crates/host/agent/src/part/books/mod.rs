@@ -23,12 +23,12 @@ use super::{
     Mailbox, real_ns,
     world::{StopReason, World},
 };
-use crate::{Host, WARPS_FOLDER, base::BaseView, warp_log::WarpLog};
+use crate::{Host, WARPS_FOLDER, base::BaseView, room, warp_log::WarpLog};
 use lockstep_barrier::{Barrier, Config, Event, Local, Position};
 use lockstep_device::QuietAcks;
 use lockstep_episode::Warp;
 use lockstep_record::Record;
-use std::{io, path::PathBuf, sync::Arc};
+use std::{fs::File, io, path::PathBuf, sync::Arc};
 pub use stops::When;
 use stops::{GuestsStop, Stops};
 
@@ -164,7 +164,21 @@ impl Books {
     /// The same for a caller, whose look must not end the part. The inner error says that the output has no room yet.
     pub fn write_out_if_room(&mut self) -> io::Result<io::Result<()>> {
         self.log.flush()?;
-        lack_of_room(self.output.write_out())
+        let has_room = match self.large_copy_bytes() {
+            Some(bytes) => room::check_spare(&File::open(&self.output.folder)?, bytes),
+            None => Ok(()),
+        };
+        lack_of_room(has_room.and_then(|()| self.output.write_out()))
+    }
+
+    /// The same for one that reads no output.
+    pub fn write_out_if_cheap(&mut self) -> io::Result<()> {
+        if self.large_copy_bytes().is_some() { self.log.flush() } else { self.write_out_if_room().map(drop) }
+    }
+
+    /// A fork's first write copies its source's output, which could take the room of other clusters.
+    fn large_copy_bytes(&mut self) -> Option<u64> {
+        Some(self.output.shared_bytes()).filter(|bytes| *bytes > WRITE_AFTER_BYTES as u64)
     }
 
     pub fn write_out_if_much(&mut self) -> io::Result<()> {

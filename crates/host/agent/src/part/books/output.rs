@@ -97,6 +97,11 @@ impl Output {
         self.unwritten_bytes += self.members[slot].console.take_growth();
     }
 
+    /// How much is still only in a source's files.
+    pub(super) fn shared_bytes(&mut self) -> u64 {
+        self.spools().map(|spool| spool.shared_bytes()).sum()
+    }
+
     pub fn finish(&mut self) {
         self.members.iter_mut().for_each(|member| member.console.finish());
     }
