@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A bare `wait` passes with its drivers killed by a fault, if they ran under `xargs` or in bash's background functions.
+# Known issue: A bare `wait` passes with its drivers killed by a fault, if they ran under a wrapper such as `xargs` or `make`, or in bash's background functions.
 # CONTROL=1 starts the drivers directly. Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 command -v "$LOCKSTEP_BIN" > /dev/null || { echo "it needs LOCKSTEP_BIN"; exit 2; }

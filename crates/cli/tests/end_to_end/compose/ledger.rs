@@ -486,6 +486,7 @@ fn a_wipe_is_owed_if_mkdir_meets_a_spared_folder_and_nobody_asks_what_that_is() 
     for (then, outcome, words) in [
         ("", "incomplete", "what was written to a shared volume"),
         (r#"chdir("/v/d");"#, "incomplete", "what was written to a shared volume"),
+        (r#"chmod("/v/d", 0700);"#, "pass", ""),
         (r#"chdir("/v/d"); mkdir("e", 0700); stat("e", &status);"#, "pass", ""),
     ] {
         let main = format!(r#"int main() {{ struct stat status; mkdir("/v/d", 0700); {then} pause(); }}"#);

@@ -24,7 +24,8 @@ const PROMPT_NS: u64 = 2_000_000_000;
 pub(super) const ASKING_FOR_AN_END: [u32; 4] = [SIGTERM, SIGINT, SIGQUIT, SIGKILL];
 /// A code is passed on within this time.
 const PASSED_ON_NS: u64 = 1_000_000_000;
-const SHELLS: [&str; 7] = ["sh", "ash", "bash", "dash", "ksh", "zsh", "busybox"];
+/// Shells, and wrappers that check nothing by themselves.
+const SHELLS: [&str; 10] = ["sh", "ash", "bash", "dash", "ksh", "zsh", "busybox", "timeout", "tini", "dumb-init"];
 
 /// A signal that a fault sent to one of the command's processes.
 struct Hit {
@@ -262,7 +263,7 @@ pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     }
 }
 
-/// A bare `wait` gives 0 however the shell's jobs have ended.
+/// A bare `wait` gives 0 however the shell's jobs have ended. Any other program above that shell may check by itself.
 fn note_background_end(process: &Process, status: Status, fatal: Option<Sender>) {
     if !have_hit() {
         return;
@@ -284,7 +285,11 @@ fn note_background_end(process: &Process, status: Status, fatal: Option<Sender>)
     };
     if !is_by_fault && has_exited && !ends.iter().any(has_waited) {
         ends.retain(|end| !end.awaits_check || !is_over(end));
-    } else if is_by_fault && process.signals.seems_in_background() && parent.is_some_and(|parent| is_shell(&parent)) {
+    } else if is_by_fault
+        && process.signals.seems_in_background()
+        && parent.is_some()
+        && core::iter::successors(parent, |it| it.parent()).all(|it| is_shell(&it))
+    {
         ends.push(End { awaits_check: true, ..End::new(process, 0, false) });
     }
 }

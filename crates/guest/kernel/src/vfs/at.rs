@@ -34,6 +34,12 @@ pub fn find_with(walk: &mut Walk, fd: i32, path: &[u8], flags: u32) -> Result<Pa
         .inspect(|found| wiping::note_found(found.inode()))
 }
 
+/// Finds a new working folder.
+pub fn find_to_enter(path: &[u8]) -> Result<Path> {
+    let mut walk = Walk::current();
+    walk.resolve(&start(&walk, AT_FDCWD, path)?, path, true).inspect(|found| wiping::note_entered(found.inode()))
+}
+
 pub fn find(fd: i32, path: &[u8], flags: u32) -> Result<Path> {
     find_with(&mut Walk::current(), fd, path, flags)
 }

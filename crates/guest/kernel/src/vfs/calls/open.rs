@@ -148,7 +148,7 @@ fn enterable(folder: Path) -> Result<Path> {
 }
 
 fn chdir(_: &Thread, path: Addr) -> Result<()> {
-    Context::current().set_working(enterable(at::lookup(AT_FDCWD, path, 0, 0)?)?);
+    Context::current().set_working(enterable(at::find_to_enter(&path.read_path()?)?)?);
     Ok(())
 }
 

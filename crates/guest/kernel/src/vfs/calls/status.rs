@@ -92,19 +92,15 @@ fn write_narrow(stat: Stat, to: Ptr<Narrow>) -> Result<()> {
     })
 }
 
-fn note_asked(found: &Path) {
-    crate::vfs::shared::wiping::excuse_clash(found.inode());
-}
-
 fn subject(fd: i32, path: Addr, flags: u32) -> Result<Path> {
     if path.is_null() && flags & AT_EMPTY_PATH != 0 {
         return at::anchor(fd);
     }
-    at::lookup(fd, path, flags, AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE).inspect(note_asked)
+    at::lookup(fd, path, flags, AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)
 }
 
 fn fstat(thread: &Thread, fd: i32, to: Ptr<Narrow>) -> Result<()> {
-    write_narrow(location_of(&thread.files().descriptor(fd)?.open).current().inspect(|it| note_asked(it))?.stat()?, to)
+    write_narrow(location_of(&thread.files().descriptor(fd)?.open).current()?.stat()?, to)
 }
 
 fn newfstatat(_: &Thread, fd: i32, path: Addr, to: Ptr<Narrow>, flags: u32) -> Result<()> {

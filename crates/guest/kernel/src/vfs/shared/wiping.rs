@@ -59,9 +59,16 @@ pub fn wipe() -> bool {
     !HAS_CHANGED_DISK.take() && !spared.is_empty()
 }
 
-/// A program has found an inode by its path. A folder that the member did not make tells nothing until it is listed.
+/// A program has found an inode by its path. `mkdir -p` does so next if its name was taken.
 #[inline]
 pub fn note_found(inode: &Inode) {
+    note_entered(inode);
+    excuse_clash(inode);
+}
+
+/// The same for `chdir`, which excuses no clash. A folder that the member did not make tells nothing until it is listed.
+#[inline]
+pub fn note_entered(inode: &Inode) {
     let is_clashing = !CLASHES.borrow().is_empty() && settle_clashes(inode);
     if !is_clashing && tells_by_being_there(inode) && !ENSURED.borrow().contains(&(caller(), inode.number)) {
         note_read(inode);
@@ -81,9 +88,8 @@ pub fn note_making(folder: &Inode, taken: Option<&Inode>) {
     }
 }
 
-/// A program asks what an inode is, as `mkdir -p` does next if its name was taken.
 #[inline]
-pub fn excuse_clash(inode: &Inode) {
+fn excuse_clash(inode: &Inode) {
     if !CLASHES.borrow().is_empty() && drop_clashes(|it| it.is_callers(inode) && it.has_found) {
         let ensured = &mut *ENSURED.borrow_mut();
         ensured.retain(|other| *other != (caller(), inode.number) && process::find(other.0).is_some());
