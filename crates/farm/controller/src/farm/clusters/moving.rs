@@ -114,6 +114,9 @@ impl Mover {
         let Answer::Spec(spec) = self.call(&self.old_hosts[part], Step::Describe).await? else {
             return Err(unexpected());
         };
+        if usize::from(spec.part) != part && self.leader.farm().is_restored {
+            return Err(ErrorKind::Conflict.because("its parts have changed places since a backup"));
+        }
         let spec = LaunchSpec { agents: self.attempt.agents.clone(), ..*spec };
         // The host goes on fetching its files, so a later try there has lost nothing.
         let patience = (self.time_left() / 3).max(RETRY_GAP);
@@ -249,6 +252,7 @@ impl Mover {
                 self.clear_targets();
             }
         }
+        let has_failed = moved.is_err();
         // No pause may use up the time in which another host could be tried.
         let longest_gap = (self.time_left() / 10).max(RETRY_GAP / 10);
         self.modify(|Cluster { moves, .. }| {
@@ -258,6 +262,9 @@ impl Mover {
             moves.is_stuck = moved.as_ref().is_err_and(|error| error.kind != ErrorKind::Conflict || moves.failures > 1);
             moves.setback = moved.err().map(|error| (error.message, Instant::now() + gap));
         });
+        if has_failed {
+            leader.check_order(&leader.farm(), *id);
+        }
         leader.may_move.notify_one();
         leader.replan.notify_one();
     }

@@ -128,7 +128,7 @@ impl<'a> Hosts<'a> {
                     }
                     // Since a backup, it may have left this host and come back to a new agent.
                     farm.unfound.retain(|(missing, host, _)| *missing != id || *host != name);
-                    self.check_order(farm, id);
+                    self.leader.check_order(farm, id);
                     self.leader.part_changed(farm, &name, id, state);
                 }
             }

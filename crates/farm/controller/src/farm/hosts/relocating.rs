@@ -27,10 +27,23 @@ impl Leader {
     pub(in crate::farm) fn look_for(self: &Arc<Self>, farm: &Farm, id: ClusterId, holder: &str) -> bool {
         let may_have_moved = farm.may_have_moved(id);
         if may_have_moved {
-            let relocated = self.clone().relocate(id, holder.to_owned(), farm.clusters[&id].moves.placement);
-            self.spawn(async { drop(relocated.await) });
+            self.ask_holder(farm, id, holder);
         }
         may_have_moved
+    }
+
+    /// Any spread cluster's parts may have changed places among the same hosts. Those are asked whenever all have come,
+    /// and when a move has failed, since an answer can be lost.
+    pub(in crate::farm) fn check_order(self: &Arc<Self>, farm: &Farm, id: ClusterId) {
+        let hosts = farm.clusters.get(&id).filter(|_| farm.is_restored).map(Cluster::hosts).unwrap_or_default();
+        if hosts.len() > 1 && hosts.iter().all(|host| farm.link(host).is_ok()) {
+            hosts.iter().for_each(|host| self.ask_holder(farm, id, host));
+        }
+    }
+
+    fn ask_holder(self: &Arc<Self>, farm: &Farm, id: ClusterId, holder: &str) {
+        let relocated = self.clone().relocate(id, holder.to_owned(), farm.clusters[&id].moves.placement);
+        self.spawn(async { drop(relocated.await) });
     }
 
     /// Only a part that is not where the farm has it is believed, so no answer changes a record that is right.
@@ -48,28 +61,31 @@ impl Leader {
             is_as_it_was && it.hosts().get(usize::from(spec.part)) != Some(&holder)
         };
         if farm.clusters.get(&id).is_some_and(is_misplaced) && spec.agents.iter().all(has_joined) {
+            let reported = |agent: &Agent| Some(farm.clusters[&id].part_on(&agent.name)?.standing.clone());
+            let standings: Option<Vec<_>> = spec.agents.iter().map(reported).collect();
+            let standings = standings.filter(|_| farm.unfound.iter().all(|(missing, ..)| *missing != id));
+            if standings.is_none() {
+                // An agent says what it holds when it connects.
+                spec.agents
+                    .iter()
+                    .filter_map(|agent| farm.link(&agent.name).ok())
+                    .for_each(|link| link.closed.cancel());
+            }
             farm.clusters.change_hosts(id, spec.agents.iter().map(|agent| agent.name.clone()));
             farm.clusters.modify(id, |cluster| {
-                cluster.parts.iter_mut().for_each(|part| part.standing = Standing::Held(PartState::Preparing));
+                let mut standings = standings.into_iter().flatten();
+                for part in &mut cluster.parts {
+                    part.standing = standings.next().unwrap_or(Standing::Held(PartState::Preparing));
+                }
                 self.journal.write(cluster.save(id));
             });
             farm.unfound.retain(|(missing, ..)| *missing != id);
-            // An agent says what it holds when it connects.
-            spec.agents.iter().filter_map(|agent| farm.link(&agent.name).ok()).for_each(|link| link.closed.cancel());
         }
         Ok(())
     }
 }
 
 impl Hosts<'_> {
-    /// A cluster's parts may have changed places among the same hosts. Those are asked once all have come.
-    pub(super) fn check_order(self, farm: &Farm, id: ClusterId) {
-        let hosts = farm.clusters.get(&id).filter(|_| farm.may_have_moved(id)).map(Cluster::hosts).unwrap_or_default();
-        if hosts.len() > 1 && hosts.iter().all(|host| farm.link(host).is_ok()) {
-            hosts.iter().for_each(|host| _ = self.leader.look_for(farm, id, host));
-        }
-    }
-
     pub(super) fn age_unfound(self, farm: &mut Farm, tick: Duration) {
         farm.hearing_time += tick * u32::from(!farm.spares_callers);
         if farm.hearing_time >= LEASE {

@@ -39,7 +39,7 @@ impl Origin {
     }
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Standing {
     Held(PartState),
     Lost,

@@ -461,3 +461,21 @@ async fn a_restored_farm_keeps_a_cluster_that_has_come_back_to_a_new_agent_of_it
     };
     assert_eq!(stores.term(usize::MAX, work).await, Some([true, false]));
 }
+
+#[tokio::test]
+async fn a_restored_farm_asks_again_for_the_order_of_parts_if_a_link_breaks_first() {
+    let work = async |leader: &Arc<Leader>| {
+        let id = ClusterId(1);
+        let _a = FakeAgent::join(leader, "a");
+        add_spread(leader, ["a", "b"]);
+        leader.farm().is_restored = true;
+        let join = || FakeAgent::join_as(leader, FakeAgent::describe("b"), vec![(id, PartState::Paused)]).unwrap();
+        join().hang_up();
+        let mut b = join();
+        let call = b.next_call().await;
+        b.answer(&call, Ok(located(0, &["b", "a"])));
+        until(|| leader.farm().clusters[&id].hosts() == ["b", "a"]).await;
+        leader.farm().clusters[&id].is_paused()
+    };
+    assert_eq!(Stores::new().term(usize::MAX, work).await, Some(true));
+}
