@@ -1,8 +1,8 @@
 #!/bin/bash
 # Known issue: If the answer to the release of a hold is lost, as at a restart of the leader, Python's `hold()` and `forward()` blocks say that the lease ran out, though it lasted.
 # CONTROL=1 loses no answer.
-PYTHON=python3; $PYTHON -c 'import httpx, pydantic' 2>/dev/null || PYTHON=$(dirname "$(command -v pytest)")/python3
-PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$LOCKSTEP_TREE/reproducers:$LOCKSTEP_TREE/python/src" exec $PYTHON - <<'PY'
+PATH=$(realpath "$LOCKSTEP_TREE")/.venv/bin:$PATH
+PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$LOCKSTEP_TREE/reproducers:$LOCKSTEP_TREE/python/src" exec python3 - <<'PY'
 from nodes import *
 import httpx, lockstep
 
