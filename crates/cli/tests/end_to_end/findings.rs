@@ -239,3 +239,39 @@ fn a_sweep_keeps_no_written_branch_from_a_retry() {
     );
     farm.lockstep(&["retry", "out/e.back", "e.toml", "--runs", "3", "--set", "most=20"]).exits(0);
 }
+
+#[test]
+fn a_written_fault_that_was_shrunk_beside_a_drawn_one_is_retried_as_written() {
+    let farm = Farm::up(1);
+    // It fails if its disk is full when it wakes from too long a freeze.
+    let episode = r#"computing = 'free'
+        seed = 1
+        vars = { most = 5 }
+        fork_at = '12s'
+        fault = [{ at = '10s', disk = { member = 'm', full = true } }, { at = '70s', disk = { member = 'm' } }]
+        sweep = [{ count = 1, faults = 1, actions = ['freeze'], members = ['m'], gap = ['1s', '1s'], lasting = ['25s', '30s'] }]
+        member = [{ name = 'm', verdict = true, command = ['bash', '-c',
+            'while ((SECONDS < 80)); do t=$SECONDS; sleep 1; echo > /f$t || ((SECONDS - t < {most})) || exit 1; done'] }]"#;
+    farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
+    farm.lockstep(&["shrink", "out/e.sweep-0", "--out", "small"]).exits(0);
+    for (most, code) in [("most=15", 1), ("most=40", 0)] {
+        farm.lockstep(&["retry", "small/e.sweep-0", "e.toml", "--runs", "3", "--set", most]).exits(code);
+    }
+}
+
+#[test]
+fn a_failure_before_the_fork_is_retried_with_its_branchs_faults() {
+    let farm = Farm::up(1);
+    let episode = r#"computing = 'free'
+        seed = 1
+        vars = { most = 5 }
+        fork_at = '10s'
+        fault = [{ at = '1s', disk = { member = 'm', full = true } }]
+        branch = [{ name = 'back', fault = [{ at = '15s', disk = { member = 'm' } }] }]
+        member = [{ name = 'm', verdict = true, command = ['bash', '-c',
+            'for n in $(seq 40); do sleep 1; if echo > /f$n; then bad=0; else ((++bad < {most})) || exit 1; fi; done'] }]"#;
+    farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
+    for (most, code) in [("most=12", 1), ("most=20", 0)] {
+        farm.lockstep(&["retry", "out/e.back", "e.toml", "--runs", "3", "--set", most]).exits(code);
+    }
+}

@@ -181,7 +181,11 @@ impl Times {
         let last = turns(3).filter(|_| !windows_ns.iter().any(says_when));
         let last = last.filter_map(|turn| delayed(&firsts, [until_ns, run.end_ns], turn));
         let harsher = turns(2).flat_map(|turn| self.harsher(episode, &run.plan, &windows_ns, turn)).map(|plan| {
-            let first_ns = [&plan, &run.plan].into_iter().filter_map(|it| Some(extent_ns(it, 0)?[0])).min();
+            let own = |it: &Plan| Vec::from_iter(Span::flatten(&it.spans).into_iter().filter(|fault| !fault.drawn));
+            let is_restored = as_timed(&own(&plan)) != as_timed(&own(&run.plan));
+            let first_ns =
+                |it: &Plan| if is_restored { Some(it.spans.first()?.start.at_ns) } else { Some(extent_ns(it, 0)?[0]) };
+            let first_ns = [&plan, &run.plan].into_iter().filter_map(first_ns).min();
             Shift::of(plan, run, first_ns.unwrap_or(0))
         });
         last.chain(whole).chain(later).map(|it| self.judged(episode, run, it)).chain(harsher).collect()
@@ -194,20 +198,36 @@ impl Times {
             return Vec::from_iter(origin.map(|spans| Plan { spans: spans.clone(), ..plan.clone() }));
         }
         let episode = &Episode { faults: Span::flatten(&self.written), ..episode.clone() };
-        let within = |&(sweep, window_ns): &(&Sweep, [u64; 2])| {
+        let within = |(start, rules): (&Plan, &(&Sweep, [u64; 2]))| {
+            let &(sweep, window_ns) = rules;
+            // A sweep that has drawn one fault during one of the file's own can draw a longer one there.
+            let is_allowed = |it: &Plan| {
+                could_be_drawn(it, rules, episode)
+                    || overlaps_written(plan)
+                        && fits_sweep(it, rules, episode)
+                        && it.spans.iter().all(|span| !span.start.drawn || span.spares(episode))
+            };
             let longer = |turn| {
                 let longer =
-                    lengthen(plan, |span| kind_in(sweep, span, episode).map_or(0, |_| sweep.lasting_ns[1]), turn)?;
+                    lengthen(start, |span| kind_in(sweep, span, episode).map_or(0, |_| sweep.lasting_ns[1]), turn)?;
                 let [start_ns, end_ns] = extent_ns(&longer, 0)?;
                 Some(moved(&longer, 0, start_ns, start_ns.checked_sub(end_ns.saturating_sub(window_ns[1]))?))
-                    .filter(|fitted| could_be_drawn(fitted, &(sweep, window_ns), episode))
+                    .filter(is_allowed)
             };
-            let resized = resize(longer(0).unwrap_or_else(|| plan.clone()), sweep, episode, turn);
-            longer(turn)
-                .into_iter()
-                .chain(resized.filter(|resized| could_be_drawn(resized, &(sweep, window_ns), episode)))
+            let resized = resize(longer(0).unwrap_or_else(|| start.clone()), sweep, episode, turn);
+            let restored = (turn == 0 && !std::ptr::eq(start, plan)).then(|| start.clone());
+            Vec::from_iter(longer(turn).into_iter().chain(resized.into_iter().chain(restored).filter(is_allowed)))
         };
-        windows_ns.iter().flat_map(within).collect()
+        let restored = self.with_written(plan);
+        [plan].into_iter().chain(&restored).cartesian_product(windows_ns).flat_map(within).collect()
+    }
+
+    /// A plan's drawn faults beside the file's own, unless it has those as they are written.
+    fn with_written(&self, plan: &Plan) -> Option<Plan> {
+        let (drawn, own): (Vec<_>, Vec<_>) = plan.spans.iter().cloned().partition(|span| span.start.drawn);
+        let spans = self.written.iter().cloned().chain(drawn).sorted_by_key(|span| span.start.at_ns).collect();
+        (!own.is_empty() && as_timed(&Span::flatten(&own)) != as_timed(&Span::flatten(&self.written)))
+            .then(|| Plan { spans, ..plan.clone() })
     }
 }
 
@@ -235,16 +255,27 @@ fn kind_in(sweep: &Sweep, span: &Span, episode: &Episode) -> Option<SweepAction>
         .then_some(kind)
 }
 
+fn could_be_drawn(plan: &Plan, rules: &(&Sweep, [u64; 2]), episode: &Episode) -> bool {
+    fits_sweep(plan, rules, episode) && !overlaps_written(plan)
+}
+
+fn overlaps_written(plan: &Plan) -> bool {
+    let (drawn, written): (Vec<_>, Vec<_>) = plan.spans.iter().partition(|span| span.start.drawn);
+    drawn
+        .iter()
+        .cartesian_product(&written)
+        .any(|(it, own)| own.end_ns() >= it.start.at_ns && it.end_ns() >= own.start.at_ns)
+}
+
 /// A shrink may have left its faults shorter and closer than the sweep draws them.
-fn could_be_drawn(plan: &Plan, &(sweep, [from_ns, until_ns]): &(&Sweep, [u64; 2]), episode: &Episode) -> bool {
-    let (mut drawn, written): (Vec<_>, Vec<_>) = plan.spans.iter().cloned().partition(|span| span.start.drawn);
+fn fits_sweep(plan: &Plan, &(sweep, [from_ns, until_ns]): &(&Sweep, [u64; 2]), episode: &Episode) -> bool {
+    let mut drawn = Vec::from_iter(plan.spans.iter().filter(|span| span.start.drawn).cloned());
     drawn.dedup_by(|one, other| sweep.by_zone && one.start.at_ns == other.start.at_ns);
     let fits = |(nth, span): (usize, &Span)| {
         kind_in(sweep, span, episode).is_some()
             && sweep.faults.is_none_or(|most| nth < most.into())
             && sweep.room_from_ns(&drawn[..nth], &span.start.action).max(from_ns) <= span.start.at_ns
             && span.end_ns() <= until_ns.min(span.start.at_ns + sweep.lasting_ns[1])
-            && written.iter().all(|it| it.end_ns() < span.start.at_ns || span.end_ns() < it.start.at_ns)
     };
     !drawn.is_empty() && drawn.iter().enumerate().all(fits)
 }
