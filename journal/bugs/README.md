@@ -75,6 +75,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [buffered-output-hides-a-c-drivers-complaint](buffered-output-hides-a-c-drivers-complaint.md) | A C driver's buffered output hid its `errx` message | mended |
 | [busy-connection-jumps-to-stale-address-holder](busy-connection-jumps-to-stale-address-holder.md) | A healthy connection jumped to an address's old holder | mended |
 | [busy-farm-adopts-a-stand-in-for-its-moved-folder](busy-farm-adopts-a-stand-in-for-its-moved-folder.md) | A busy farm adopted a stand-in for its moved folder | mended |
+| [busy-time-in-proc-stat-goes-back-when-a-process-ends](busy-time-in-proc-stat-goes-back-when-a-process-ends.md) | The busy time in `/proc/stat` went back when a process ended | mended |
+| [bystander-that-computes-is-still-killed](bystander-that-computes-is-still-killed.md) | A process that computes is killed for a pool that it never touched | open |
+| [cached-read-from-the-middle-still-makes-a-stall-incomplete](cached-read-from-the-middle-still-makes-a-stall-incomplete.md) | A cached read from the middle still makes a stall `incomplete` | open |
+| [cached-read-of-a-shared-config-makes-a-stall-incomplete](cached-read-of-a-shared-config-makes-a-stall-incomplete.md) | A cached read of a shared file made a stall `incomplete` | mended |
 | [callers-fault-just-after-the-last-exit-spoils-the-pass](callers-fault-just-after-the-last-exit-spoils-the-pass.md) | A caller's fault just after the last exit spoiled the pass | mended |
 | [callers-spread-cluster-stops-every-batch](callers-spread-cluster-stops-every-batch.md) | One spread cluster from `start` kept every batch waiting | mended |
 | [cancel-before-late-mount-loses-verdicts](cancel-before-late-mount-loses-verdicts.md) | A cancel before a late mount lost every confirmed verdict of the batch | mended |
@@ -99,6 +103,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cleaned-agent-cache-changes-verdicts](cleaned-agent-cache-changes-verdicts.md) | A cleaner of caches changes verdicts | mended |
 | [cleaned-shelf-gives-member-missing-files](cleaned-shelf-gives-member-missing-files.md) | A partly cleaned shelf gave a member missing files | mended |
 | [cleaner-during-a-download-is-sealed-in](cleaner-during-a-download-is-sealed-in.md) | What a cleaner takes during a download is sealed as whole | mended |
+| [cleaner-takes-a-members-output-and-the-run-exits-0](cleaner-takes-a-members-output-and-the-run-exits-0.md) | A cleaner took a member's output, and the run exited with 0 | mended |
 | [client-of-a-signalled-service-is-a-crash-loop](client-of-a-signalled-service-is-a-crash-loop.md) | The client of a service that a signal had ended was taken for a crash loop | mended |
 | [clock-and-link-faults-that-change-nothing-pass](clock-and-link-faults-that-change-nothing-pass.md) | `clock` and `link` faults that changed nothing passed | mended |
 | [clock-step-makes-two-runs-fail-each-other](clock-step-makes-two-runs-fail-each-other.md) | After a step of the clock, two commands fail each other's clusters | mended |
@@ -171,6 +176,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cut-off-controller-with-a-local-caller-loses-every-cluster](cut-off-controller-with-a-local-caller-loses-every-cluster.md) | A controller that was cut off, but heard a caller, lost every cluster | mended |
 | [cut-off-leader-is-never-replaced-on-a-distant-store](cut-off-leader-is-never-replaced-on-a-distant-store.md) | A leader that was cut off was never replaced on a distant store | mended |
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | mended |
+| [cut-off-leader-with-a-local-agent-loses-every-other-host](cut-off-leader-with-a-local-agent-loses-every-other-host.md) | A leader that was cut off with an agent of its own lost every other host | mended |
 | [dead-exec-caller-holds-cluster-for-ever](dead-exec-caller-holds-cluster-for-ever.md) | A dead caller with unread input held its cluster for ever | mended |
 | [dead-python-keeps-its-tied-batch-and-its-hold](dead-python-keeps-its-tied-batch-and-its-hold.md) | A dead Python kept its tied batch and its hold | mended |
 | [deadlock-on-a-shared-volume-hangs](deadlock-on-a-shared-volume-hangs.md) | A deadlock on a shared volume hung | mended |
@@ -292,6 +298,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
 | [fault-at-set-up-is-undone-at-once-and-passes](fault-at-set-up-is-undone-at-once-and-passes.md) | A fault at set-up was undone at once, and passed | mended |
+| [fault-command-refuses-optional-after-a-bare-comma](fault-command-refuses-optional-after-a-bare-comma.md) | `fault` refused `optional` after a bare comma | mended |
 | [fault-during-a-hook-fails-the-episode](fault-during-a-hook-fails-the-episode.md) | A fault that ended a `post_start` hook failed the episode | mended |
 | [fault-line-cut-after-a-value-is-another-fault](fault-line-cut-after-a-value-is-another-fault.md) | A fault line that stdio cuts after a value was obeyed as another fault | mended |
 | [fault-line-cut-by-stdio-is-refused](fault-line-cut-by-stdio-is-refused.md) | A fault line that stdio cut in two was refused | mended |
@@ -325,12 +332,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [following-a-quiet-log-never-ends](following-a-quiet-log-never-ends.md) | `logs --follow --until` did not end on a quiet cluster | mended |
 | [forgotten-multipart-upload-fails-a-pass](forgotten-multipart-upload-fails-a-pass.md) | One 404 from S3 in an upload turned a pass into `cluster-failed` | mended |
 | [fork-charges-copied-pages](fork-charges-copied-pages.md) | After a fork, the host's page copies were charged | mended |
+| [fork-cut-by-a-leader-change-stops-its-source-and-a-drain-loses-it](fork-cut-by-a-leader-change-stops-its-source-and-a-drain-loses-it.md) | A fork that a change of leader cut short stopped its source, and a drain lost it | mended |
 | [fork-ignores-the-agents-own-memory](fork-ignores-the-agents-own-memory.md) | A fork's estimate left out the agent's own memory | mended |
 | [fork-parts-folded-pages](fork-parts-folded-pages.md) | A fork took free memory from relatives with 70,000 mappings | mended |
 | [fork-refused-after-child-was-reaped](fork-refused-after-child-was-reaped.md) | Near the process limit, `EAGAIN` depended on the host | mended |
 | [fork-that-is-always-refused-is-tried-for-ever](fork-that-is-always-refused-is-tried-for-ever.md) | A fork that is always refused is tried for ever | mended |
 | [forked-child-hangs-as-it-leaves-a-forward-block](forked-child-hangs-as-it-leaves-a-forward-block.md) | A forked child hung as it left a `forward` block | mended |
 | [forked-workers-stall-a-member-in-real-time](forked-workers-stall-a-member-in-real-time.md) | A member with forked workers nearly hung in real time | mended |
+| [forks-cannot-leave-a-host-that-is-short-of-memory](forks-cannot-leave-a-host-that-is-short-of-memory.md) | Forks could not leave a host that was short of memory | mended |
 | [forward-block-ends-well-on-a-cleaned-member](forward-block-ends-well-on-a-cleaned-member.md) | A `forward` block ended well on a cleaned member | mended |
 | [forward-block-leaves-the-cluster-running](forward-block-leaves-the-cluster-running.md) | A Python `forward` block left its cluster running for seconds | mended |
 | [forward-dies-with-many-connections](forward-dies-with-many-connections.md) | `forward` died at about 270 connections | mended |
@@ -341,7 +350,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forward-turns-reset-into-clean-end](forward-turns-reset-into-clean-end.md) | `forward` turned a reset into a clean end | mended |
 | [forwarded-reply-test-fails-by-chance](forwarded-reply-test-fails-by-chance.md) | The test of a forwarded reply failed once | mended |
 | [forwarder-is-slow-to-serve-again](forwarder-is-slow-to-serve-again.md) | A forwarder that had run out of descriptors was slow to serve again | mended |
-| [free-computing-counts-no-page-of-code](free-computing-counts-no-page-of-code.md) | With free computing, code is in no figure of memory | open |
+| [free-computing-counts-no-load-from-a-small-mapping](free-computing-counts-no-load-from-a-small-mapping.md) | With free computing, loads from a small mapping are in no figure | open |
+| [free-computing-counts-no-page-of-code](free-computing-counts-no-page-of-code.md) | With free computing, code was in no figure of memory | mended |
 | [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file were in no figure | mended |
 | [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
 | [free-computing-misses-a-grown-mapping](free-computing-misses-a-grown-mapping.md) | With free computing, loads from a grown mapping were in no figure | mended |
@@ -407,6 +417,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [idle-connections-to-etcd-stay-for-minutes](idle-connections-to-etcd-stay-for-minutes.md) | Idle connections to etcd stayed for minutes | mended |
 | [idle-old-controller-discards-the-log](idle-old-controller-discards-the-log.md) | An idle controller of the earlier release had the log discarded | mended |
 | [idle-threads-slow-every-signal](idle-threads-slow-every-signal.md) | A signal was charged for every thread of its process | mended |
+| [idle-time-in-proc-stat-goes-back](idle-time-in-proc-stat-goes-back.md) | The idle time in `/proc/stat` goes back | open |
 | [ignored-second-signal-cancels-the-firsts-excuse](ignored-second-signal-cancels-the-firsts-excuse.md) | A second signal that was ignored failed a right shutdown | mended |
 | [image-folder-replaced-by-file-refused](image-folder-replaced-by-file-refused.md) | An image in which a file replaces a folder was refused | mended |
 | [image-loses-files-after-a-sized-folder](image-loses-files-after-a-sized-folder.md) | An image lost the files after a folder or link with a size | mended |
@@ -447,6 +458,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [kernels-rewrite-of-hosts-meets-a-disk-fault](kernels-rewrite-of-hosts-meets-a-disk-fault.md) | The kernel's own rewrite of `/etc/hosts` counted as meeting a fault | mended |
 | [kill-before-start-panics-kernel](kill-before-start-panics-kernel.md) | Killing a member before its `start` panicked its kernel at the end | mended |
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
+| [killed-drivers-in-shell-functions-pass-under-wait](killed-drivers-in-shell-functions-pass-under-wait.md) | Killed drivers in shell functions pass under `wait` | open |
 | [killed-group-of-hold-leaves-a-daemon](killed-group-of-hold-leaves-a-daemon.md) | SIGKILL of `hold`'s whole group left a daemon | mended |
 | [killed-hold-leaves-its-command-running](killed-hold-leaves-its-command-running.md) | SIGKILL or SIGQUIT of `hold` left its command running | mended |
 | [known-failed-test-hides-a-drivers-later-exception](known-failed-test-hides-a-drivers-later-exception.md) | A known failed test hid a driver's later exception | mended |
@@ -505,6 +517,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [light-group-lets-nappers-stall-their-own](light-group-lets-nappers-stall-their-own.md) | A light group let nappers stall the threads of their own group | mended |
 | [light-group-takes-a-heavy-groups-cpus](light-group-takes-a-heavy-groups-cpus.md) | With several CPUs, a light group took a heavy group's | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
+| [link-that-a-job-turns-is-mounted-old](link-that-a-job-turns-is-mounted-old.md) | A link that a job turns is mounted as it was | open |
 | [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differed from its file | mended |
 | [links-alias-leads-to-another-services-target](links-alias-leads-to-another-services-target.md) | A link's alias led to another service's target | mended |
 | [list-over-several-lines-is-refused](list-over-several-lines-is-refused.md) | A list over several lines was refused as not YAML | mended |
@@ -558,6 +571,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mlock-takes-any-amount-of-the-hosts-memory](mlock-takes-any-amount-of-the-hosts-memory.md) | One `mlock` took any amount of the host's memory | mended |
 | [mount-at-run-hides-stop-faults](mount-at-run-hides-stop-faults.md) | A mount at `/run` hid `$ANTITHESIS_STOP_FAULTS` | mended |
 | [mount-at-var-run-hides-secrets](mount-at-var-run-hides-secrets.md) | A mount at `/var/run` hid a service's secrets | mended |
+| [mount-moves-away-with-a-renamed-folder](mount-moves-away-with-a-renamed-folder.md) | A mount moved away with a renamed folder | mended |
 | [mount-on-the-assertions-path-fails](mount-on-the-assertions-path-fails.md) | A mount on `/run/lockstep/assertions` failed | mended |
 | [mount-through-a-link-is-empty](mount-through-a-link-is-empty.md) | A mount through a link was empty | mended |
 | [mounted-folder-loses-its-owner](mounted-folder-loses-its-owner.md) | A mounted folder lost its owner | mended |
@@ -591,6 +605,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-shelf-keeps-rewritten-links](old-shelf-keeps-rewritten-links.md) | The shelf of 82a61bc went on giving archives with rewritten links | mended |
 | [old-store-that-took-work-after-a-move-serves-on](old-store-that-took-work-after-a-move-serves-on.md) | A moved farm's old store serves on once it has taken work | mended |
 | [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
+| [on-failure-count-outlasts-a-boot](on-failure-count-outlasts-a-boot.md) | The count of `on-failure:N` outlasted a boot | mended |
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
 | [one-flipped-bit-in-the-snapshot-loses-the-farm](one-flipped-bit-in-the-snapshot-loses-the-farm.md) | One flipped bit in the snapshot lost the farm | mended |
@@ -598,6 +613,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [one-hung-write-stalls-a-lone-controller](one-hung-write-stalls-a-lone-controller.md) | One hung write stalled a lone controller | mended |
 | [one-large-batch-stops-an-etcd-farm-for-good](one-large-batch-stops-an-etcd-farm-for-good.md) | One large batch stopped an etcd farm for good | mended |
 | [one-large-episode-starves-its-whole-kind-for-ever](one-large-episode-starves-its-whole-kind-for-ever.md) | One large episode kept its whole kind from starting | mended |
+| [one-memset-of-a-pool-still-kills-its-parent](one-memset-of-a-pool-still-kills-its-parent.md) | A large overshoot in shared memory still kills a bystander | open |
 | [one-mounted-file-makes-a-whole-folder-shared](one-mounted-file-makes-a-whole-folder-shared.md) | One mounted file made mappings fail in a whole folder | mended |
 | [one-request-takes-all-the-leaders-memory](one-request-takes-all-the-leaders-memory.md) | One request took all the leader's memory | mended |
 | [one-threads-junk-counts-as-torn](one-threads-junk-counts-as-torn.md) | One thread's unfinished junk counted as text that several threads had torn | mended |
@@ -623,8 +639,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [overlay-not-flushed-when-namespace-ends](overlay-not-flushed-when-namespace-ends.md) | An overlay that went with its namespace was never flushed | mended |
 | [override-of-a-mount-keeps-read-only](override-of-a-mount-keeps-read-only.md) | An override of a mount kept the old `:ro` | mended |
 | [override-of-a-tmpfs-or-secret-mounts-both](override-of-a-tmpfs-or-secret-mounts-both.md) | An override of a tmpfs or a secret mounted both | mended |
+| [overshoot-excuses-a-survivors-own-growth](overshoot-excuses-a-survivors-own-growth.md) | What a victim wrote within the cap was excused as overshoot | mended |
 | [overwrite-does-not-meet-a-full-disk](overwrite-does-not-meet-a-full-disk.md) | An overwrite does not meet a `full` disk | judged right |
 | [overwriting-given-file-runs-out-of-memory](overwriting-given-file-runs-out-of-memory.md) | Scattered overwrites of a given file gave a false kill for memory | mended |
+| [own-check-after-a-scripts-wait-is-incomplete](own-check-after-a-scripts-wait-is-incomplete.md) | A driver's own check after a script's `wait` was `incomplete` | mended |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | narrowed |
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
 | [own-exit-soon-after-a-term-is-excused](own-exit-soon-after-a-term-is-excused.md) | A command's own exit soon after a `TERM` is excused | open |
@@ -657,6 +675,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pods-example-fails-by-chance](pods-example-fails-by-chance.md) | The example of pods failed by chance, in two ways | mended |
 | [pods-false-assertion-passes](pods-false-assertion-passes.md) | A pod's false assertion passed | mended |
 | [polling-writer-waits-for-its-own-tail](polling-writer-waits-for-its-own-tail.md) | A writer that used `MSG_MORE` and polled waited for its own tail over loopback | mended |
+| [populate-of-a-large-file-stops-short-and-says-done](populate-of-a-large-file-stops-short-and-says-done.md) | A call to populate a large file stopped short, and said that it was done | mended |
 | [port-bound-after-a-refusal-is-lost](port-bound-after-a-refusal-is-lost.md) | A port that was bound after a refused `connect` was lost | mended |
 | [posix-timer-loses-its-phase](posix-timer-loses-its-phase.md) | A periodic absolute timer lost its phase | mended |
 | [post-start-hooks-output-is-dropped](post-start-hooks-output-is-dropped.md) | A `post_start` hook's output is dropped | open |
@@ -669,6 +688,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [private-mapping-differs-after-a-fork](private-mapping-differs-after-a-fork.md) | A private mapping once showed other data after a fork of the cluster | mended |
 | [private-mapping-keeps-truncated-bytes](private-mapping-keeps-truncated-bytes.md) | A private mapping kept truncated bytes for good | mended |
 | [private-mapping-misses-shared-stores](private-mapping-misses-shared-stores.md) | A private mapping missed stores through a shared one | mended |
+| [privileged-hook-has-no-privilege](privileged-hook-has-no-privilege.md) | A privileged hook has no privilege | open |
 | [probe-passes-s3-that-lets-racing-writers-win](probe-passes-s3-that-lets-racing-writers-win.md) | The probe passed S3 servers that let racing writers both win | mended |
 | [probes-of-s3-are-left-behind](probes-of-s3-are-left-behind.md) | The probes of S3 left objects behind | mended |
 | [proc-and-cgroups-lack-figures](proc-and-cgroups-lack-figures.md) | `/proc` and control groups lacked figures that programs read | mended |
@@ -704,6 +724,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-skip-or-xfail-hides-a-crash](pytest-skip-or-xfail-hides-a-crash.md) | A skip or an `xfail` hid a crash | mended |
 | [pytest-still-passes-some-broken-assertions](pytest-still-passes-some-broken-assertions.md) | pytest passed a child's copy, and an assertion that broke again | mended |
 | [pytest-tests-of-one-name-in-two-files-are-merged](pytest-tests-of-one-name-in-two-files-are-merged.md) | Two pytest tests of one name were one failure | mended |
+| [pytest-waits-a-real-minute-after-each-test](pytest-waits-a-real-minute-after-each-test.md) | Pytest waited a real minute after each test | mended |
 | [pytests-subtests-hide-behind-each-other](pytests-subtests-hide-behind-each-other.md) | pytest's subtests hid behind each other | mended |
 | [python-advance-after-the-end-has-no-report](python-advance-after-the-end-has-no-report.md) | Python's `advance` after the verdict had no report | mended |
 | [python-block-beside-exec-lets-the-cluster-run-free](python-block-beside-exec-lets-the-cluster-run-free.md) | A Python block beside an `exec` left a paused cluster running free | mended |
@@ -718,6 +739,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-gives-compose-an-old-environment](python-gives-compose-an-old-environment.md) | Python gave Compose an old environment | mended |
 | [python-hangs-for-ever-after-a-network-cut](python-hangs-for-ever-after-a-network-cut.md) | Python's `wait` never returned after a cut of the client's network | mended |
 | [python-hold-is-never-renewed](python-hold-is-never-renewed.md) | Python never renewed a hold | mended |
+| [python-hold-says-lost-when-the-leader-restarts](python-hold-says-lost-when-the-leader-restarts.md) | Python's `hold()` says that it was lost when the leader restarts | open |
 | [python-hundred-waits-lose-every-cluster](python-hundred-waits-lose-every-cluster.md) | A hundred waiting Python threads lost every cluster | mended |
 | [python-overlapping-blocks-stop-each-other](python-overlapping-blocks-stop-each-other.md) | The end of one Python block paused the cluster under another | mended |
 | [python-pause-in-a-block-is-undone-after-an-error](python-pause-in-a-block-is-undone-after-an-error.md) | A `pause()` in a Python block was undone after an earlier error | mended |
@@ -776,6 +798,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [removed-cluster-comes-back-from-a-backup-before-an-upgrade](removed-cluster-comes-back-from-a-backup-before-an-upgrade.md) | A removed cluster came back from a backup before an upgrade | mended |
 | [removed-cluster-comes-back-with-its-backups-mark](removed-cluster-comes-back-with-its-backups-mark.md) | A removed cluster came back with its backup's mark | mended |
 | [removed-parts-folder-comes-back](removed-parts-folder-comes-back.md) | A removed part's folder could come back | mended |
+| [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount is not made again | open |
 | [removed-trunk-boots-again-after-a-change-of-leader](removed-trunk-boots-again-after-a-change-of-leader.md) | A removed trunk booted again after a change of leader | mended |
 | [repeated-deletion-spoils-a-restore](repeated-deletion-spoils-a-restore.md) | A repeated deletion spoilt a restore | mended |
 | [repeated-deletion-takes-a-later-copys-results](repeated-deletion-takes-a-later-copys-results.md) | A repeated deletion took a later copy's results | mended |
@@ -790,6 +813,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-of-a-busy-loop-often-differs](replay-of-a-busy-loop-often-differs.md) | About one replay in ten of a plain C loop gave up before its place | mended |
 | [replay-of-a-loop-that-writes-much-is-nine-times-slower](replay-of-a-loop-that-writes-much-is-nine-times-slower.md) | A loop that wrote over 32 MiB replayed nine times slower | mended |
 | [replay-of-a-passing-sweep-exits-1](replay-of-a-passing-sweep-exits-1.md) | The replay of a sweep that passed exited with 1 | mended |
+| [replay-of-an-episode-removed-as-it-starts-differs](replay-of-an-episode-removed-as-it-starts-differs.md) | The replay of an episode that was removed as it started differed | mended |
 | [replay-of-another-version-waits-for-a-drained-host](replay-of-another-version-waits-for-a-drained-host.md) | A replay of another version waited for a drained host | mended |
 | [replay-of-code-across-a-page-end-takes-minutes](replay-of-code-across-a-page-end-takes-minutes.md) | A replay of code across a page's end took minutes | mended |
 | [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | mended |
@@ -809,7 +833,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restarted-service-keeps-its-network-stack](restarted-service-keeps-its-network-stack.md) | A restarted service kept its network stack | mended |
 | [restarted-service-never-meets-its-stale-pid-file](restarted-service-never-meets-its-stale-pid-file.md) | A restarted service never met its stale pid file | mended |
 | [restarted-services-children-get-new-ids](restarted-services-children-get-new-ids.md) | A restarted service's children got new process ids | mended |
+| [restore-after-a-rolling-restart-kills-a-living-cluster](restore-after-a-rolling-restart-kills-a-living-cluster.md) | A restore after a rolling restart killed a living cluster | mended |
 | [restore-brings-a-revoked-token-back](restore-brings-a-revoked-token-back.md) | A restore into an empty store brought a revoked token back | mended |
+| [restore-brings-back-a-spent-drain-deadline-and-fails-a-cluster](restore-brings-back-a-spent-drain-deadline-and-fails-a-cluster.md) | A restore brought back a drain's spent deadline, and failed a cluster | mended |
 | [restore-brings-back-a-token-revoked-as-it-began](restore-brings-back-a-token-revoked-as-it-began.md) | A restore brought back a token that was revoked as it began | mended |
 | [restore-destroys-a-cluster-that-has-moved](restore-destroys-a-cluster-that-has-moved.md) | A restore destroyed a cluster that had moved | mended |
 | [restore-gives-queued-branches-a-cancelled-trunks-verdict](restore-gives-queued-branches-a-cancelled-trunks-verdict.md) | A restore gave queued branches a cancelled trunk's verdict | mended |
@@ -819,6 +845,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-is-refused-after-a-start-on-empty-stores](restore-is-refused-after-a-start-on-empty-stores.md) | A restore was refused if a controller had run on the empty stores first | mended |
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
 | [restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass](restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass.md) | A restore kept the old places of a spread cluster | mended |
+| [restore-mends-only-some-of-several-swapped-clusters](restore-mends-only-some-of-several-swapped-clusters.md) | A restore mended only some of several swapped clusters | mended |
 | [restore-of-a-copy-from-mid-restore-exits-0-and-is-refused](restore-of-a-copy-from-mid-restore-exits-0-and-is-refused.md) | A restore of a copy from within another exited with 0, and was refused | mended |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
@@ -854,6 +881,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
+| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never heals | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
 | [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` ran a trunk's faults without their branch | mended |
@@ -861,6 +889,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
 | [retry-says-fixed-of-a-raised-time-out](retry-says-fixed-of-a-raised-time-out.md) | `retry` said `fixed` of a raised time-out | mended |
 | [retry-says-fixed-of-a-regression-behind-a-flaky-test](retry-says-fixed-of-a-regression-behind-a-flaky-test.md) | `retry` missed a regression behind a flaky test | mended |
+| [retry-says-fixed-of-a-shrunk-written-fault-beside-a-drawn-one](retry-says-fixed-of-a-shrunk-written-fault-beside-a-drawn-one.md) | `retry` says `fixed` of a shrunk written fault beside a drawn one | mended |
 | [retry-says-fixed-of-half-a-fix-within-the-searchs-window](retry-says-fixed-of-half-a-fix-within-the-searchs-window.md) | `retry` said `fixed` of programs that it had seen fail | mended |
 | [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | mended |
 | [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
@@ -901,6 +930,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [s3-500-for-one-object-stops-the-farm](s3-500-for-one-object-stops-the-farm.md) | One object for which S3 always answered 500 looked like an outage | mended |
 | [same-compose-run-is-refused-after-the-upgrade](same-compose-run-is-refused-after-the-upgrade.md) | The same `run` of a Compose file was refused after the upgrade | mended |
 | [sanitized-program-replays-a-hundred-times-slower](sanitized-program-replays-a-hundred-times-slower.md) | A program under AddressSanitizer replayed a hundred times slower | mended |
+| [save-or-drain-of-a-full-host-fails-a-paused-cluster](save-or-drain-of-a-full-host-fails-a-paused-cluster.md) | `save` or `drain` of a full host failed a paused cluster | mended |
 | [saving-a-private-mapping-kills-forked-workers](saving-a-private-mapping-kills-forked-workers.md) | Saving a private mapping to its file got forked workers killed for memory | narrowed |
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping got forked workers killed for memory | mended |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |
@@ -950,6 +980,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [service-that-a-signal-ends-late-stays-down-in-a-quiet-spell](service-that-a-signal-ends-late-stays-down-in-a-quiet-spell.md) | A service that a signal ended late stayed down in a quiet spell | mended |
 | [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | mended |
 | [services-have-no-reverse-names](services-have-no-reverse-names.md) | A service's address led back to no name | mended |
+| [setup-wait-awaits-a-spare-that-is-kept-off](setup-wait-awaits-a-spare-that-is-kept-off.md) | `setup_wait` awaits a spare that is kept off | open |
 | [shared-boot-keeps-another-episodes-start-time](shared-boot-keeps-another-episodes-start-time.md) | Episodes that shared a boot were judged by the first one's `start` | mended |
 | [shared-code-reads-the-hosts-counter](shared-code-reads-the-hosts-counter.md) | Code written into a shared, executable mapping read the host's counter | mended |
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
@@ -989,6 +1020,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [slew-runs-on-through-a-freeze](slew-runs-on-through-a-freeze.md) | A slew of 0.1 s ran on through a freeze, to 15 s | mended |
 | [slow-backup-loses-a-running-search](slow-backup-loses-a-running-search.md) | A slow backup had no snapshot of a running search | mended |
 | [slow-backup-names-findings-that-it-lacks](slow-backup-names-findings-that-it-lacks.md) | A slow backup of a running search named findings that it lacked | mended |
+| [slow-crash-loop-passes-beside-a-standing-fault](slow-crash-loop-passes-beside-a-standing-fault.md) | A slow crash loop passes beside a standing fault | open |
 | [slow-etcd-member-is-never-left](slow-etcd-member-is-never-left.md) | A slow member of etcd was never left | mended |
 | [slow-fork-is-tried-for-ever](slow-fork-is-tried-for-ever.md) | A fork that always outlasted its lease was tried for ever | mended |
 | [slow-fork-reports-wrong-clock](slow-fork-reports-wrong-clock.md) | A slow fork replied with a clock ahead of its copy's | mended |
@@ -1030,6 +1062,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stack-outgrows-the-address-limit](stack-outgrows-the-address-limit.md) | The first stack's growth ignored other mappings under `RLIMIT_AS` | mended |
 | [stack-that-was-only-read-is-taken-back](stack-that-was-only-read-is-taken-back.md) | Stack that a program had only read was taken back under `RLIMIT_AS` | mended |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
+| [stale-junit-file-is-the-cause](stale-junit-file-is-the-cause.md) | A stale JUnit file is the cause | open |
 | [stale-note-in-the-home-hides-the-one-in-var-tmp](stale-note-in-the-home-hides-the-one-in-var-tmp.md) | A stale note in the home hid the one in `/var/tmp` | mended |
 | [stalled-downloads-exhaust-a-controllers-memory](stalled-downloads-exhaust-a-controllers-memory.md) | One team's stalled downloads could exhaust a controller's memory | mended |
 | [stalled-downloads-fill-an-agents-disk](stalled-downloads-fill-an-agents-disk.md) | One team's stalled downloads filled an agent's disk | mended |
@@ -1041,8 +1074,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stalled-transfer-stops-a-moving-cluster-for-good](stalled-transfer-stops-a-moving-cluster-for-good.md) | A stalled transfer stopped a moving cluster for good | mended |
 | [standby-from-a-restore-drill-halts-the-real-farm](standby-from-a-restore-drill-halts-the-real-farm.md) | A standby that came back from a restore drill halted the real farm | mended |
 | [standby-of-the-last-release-keeps-the-lead-and-serves-nothing](standby-of-the-last-release-keeps-the-lead-and-serves-nothing.md) | A standby of the last release kept the lead, and served nothing | mended |
+| [standing-still-for-memory-uses-up-real-limit](standing-still-for-memory-uses-up-real-limit.md) | Standing still for memory used up `real_limit` | mended |
+| [start-after-the-verdict-pays-a-members-debt](start-after-the-verdict-pays-a-members-debt.md) | A start after the verdict pays a member's debt | open |
 | [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blamed its caller if the only host that fitted was drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
+| [start-gives-up-at-a-restart-of-the-leader](start-gives-up-at-a-restart-of-the-leader.md) | `start` gives up at a restart of the leader | open |
 | [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | mended |
 | [started-cluster-passes-though-a-freeze-kept-a-member-from-running](started-cluster-passes-though-a-freeze-kept-a-member-from-running.md) | A started cluster passed though a freeze had kept a member from running | mended |
 | [starting-anew-before-a-restore-brings-a-revoked-token-back](starting-anew-before-a-restore-brings-a-revoked-token-back.md) | Starting anew before a restore brought a revoked token back | mended |
@@ -1125,6 +1161,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unflushed-stores-pass-after-munmap](unflushed-stores-pass-after-munmap.md) | Unflushed stores to a shared file passed after `munmap` | mended |
 | [unflushed-truncation-of-a-shared-file-passes](unflushed-truncation-of-a-shared-file-passes.md) | A power loss spared an unflushed truncation of a shared file, and passed | mended |
 | [unit-leaves-a-controller-down-whose-port-was-busy](unit-leaves-a-controller-down-whose-port-was-busy.md) | The unit left a controller down whose port was busy | mended |
+| [unittest-skip-hides-a-broken-assertion](unittest-skip-hides-a-broken-assertion.md) | A `TestCase`'s skip hid a broken assertion | mended |
 | [unix-datagram-sender-has-a-buffer-for-each-receiver](unix-datagram-sender-has-a-buffer-for-each-receiver.md) | A Unix datagram sender had a buffer for each receiver | mended |
 | [unix-sockets-in-a-ring-never-close](unix-sockets-in-a-ring-never-close.md) | Unix sockets in a ring never closed | mended |
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
@@ -1190,15 +1227,18 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | mended |
 | [wild-stack-index-does-not-crash](wild-stack-index-does-not-crash.md) | A bad index into the stack landed in the guest kernel's heap | mended |
 | [wild-write-fails-the-cluster](wild-write-fails-the-cluster.md) | A bad index into the stack failed the cluster | mended |
+| [wipe-is-owed-for-mkdir-and-then-chmod](wipe-is-owed-for-mkdir-and-then-chmod.md) | A wipe was owed for `mkdir` and then `chmod` | mended |
 | [wipe-of-a-service-that-shares-its-log-is-owed](wipe-of-a-service-that-shares-its-log-is-owed.md) | A `wipe` of a service that shares only its log was owed | mended |
 | [wipe-that-spares-a-folder-tested-by-mkdir-passes](wipe-that-spares-a-folder-tested-by-mkdir-passes.md) | A wipe that spared a folder that `mkdir` tested passed | mended |
 | [wipe-that-spares-a-shared-volume-passes](wipe-that-spares-a-shared-volume-passes.md) | A `wipe` that spared a shared volume passed | mended |
 | [wipe-that-spares-a-tested-folder-passes](wipe-that-spares-a-tested-folder-passes.md) | A `wipe` passed that spared a folder which its service tests for | mended |
+| [wipe-that-spares-what-unlink-or-lseek-finds-passes](wipe-that-spares-what-unlink-or-lseek-finds-passes.md) | A wipe that spares what `unlink` or `lseek` finds passes | open |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |
 | [work-between-spins-is-left-off-the-clock](work-between-spins-is-left-off-the-clock.md) | Work between two spins was left off the clock | mended |
 | [work-on-an-idle-cpu-makes-a-nice-timer-late](work-on-an-idle-cpu-makes-a-nice-timer-late.md) | Work on an idle CPU made a nice thread's timer late | mended |
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | open |
 | [worker-in-the-background-passes-as-a-job](worker-in-the-background-passes-as-a-job.md) | A worker in the background passed as a job | mended |
+| [worker-that-memsets-a-pool-takes-its-parent-in-a-cgroup](worker-that-memsets-a-pool-takes-its-parent-in-a-cgroup.md) | In a cgroup, a worker's `memset` of a pool gets its parent killed too | open |
 | [wrapped-exceptions-are-one-cause](wrapped-exceptions-are-one-cause.md) | Wrapped exceptions were one cause | mended |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
 | [write-back-keeps-stores-past-the-end](write-back-keeps-stores-past-the-end.md) | Stores past a file's end outlasted a write-back | mended |
