@@ -185,3 +185,14 @@ fn brief_programs_that_mostly_sleep_race_too() {
     check_races_and_replays(&scratch, 4, &["/app/program"]);
     check_races_and_replays(&scratch, 4, &["python3", "/app/value.py"]);
 }
+
+#[test]
+fn the_machines_idle_time_never_goes_back() {
+    let script = "for i in 1 2 3; do timeout 0.5 sh -c 'while :; do :; done' & done
+        for i in $(seq 150); do read -r _ _ _ _ idle _ < /proc/stat; echo $idle; [ $((i % 5)) = 0 ] && sleep 0.003; done";
+    let scratch = Scratch::new();
+    let episode = verdict_member("m", &["sh", "-c", script]) + "cpus = 2\n";
+    scratch.run(&episode, &[]).exits(0);
+    let ticks: Vec<u64> = scratch.stdout("episode", "m").lines().map(|line| line.parse().unwrap()).collect();
+    assert!(ticks.len() == 150 && ticks.is_sorted(), "{ticks:?}");
+}

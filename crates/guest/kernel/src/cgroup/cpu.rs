@@ -12,10 +12,17 @@ const DEFAULT_WEIGHT: u64 = 100;
 pub(super) static USED_AT_START_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 /// A container's next start does not move this one.
 pub(super) static USED_AT_BOOT_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+pub(super) static IDLE_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 /// The CPU time of the whole machine.
 pub fn used_since_boot_ns() -> u64 {
     sched::cpu_ns() - USED_AT_BOOT_NS.get()
+}
+
+/// What that leaves of all its CPUs' time. A charge that runs ahead of the clock takes none of it back.
+pub fn idle_since_boot_ns(all_ns: u64) -> u64 {
+    IDLE_NS.update(|shown_ns| shown_ns.max(all_ns.saturating_sub(used_since_boot_ns())));
+    IDLE_NS.get()
 }
 
 #[derive(Clone, Copy)]

@@ -103,6 +103,7 @@ pub fn power_off() {
     IS_DIVIDED.set(false);
     cpu::USED_AT_START_NS.set(sched::cpu_ns());
     cpu::USED_AT_BOOT_NS.set(sched::cpu_ns());
+    cpu::IDLE_NS.set(0);
 }
 
 /// Gives a container a new tree. A caller's commands, which live on, come along. Call it once its files in memory have gone.

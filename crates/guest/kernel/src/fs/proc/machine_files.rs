@@ -57,11 +57,11 @@ fn memory_info() -> String {
     lines.map(|(name, bytes)| format!("{:<16}{:>8} kB\n", format!("{name}:"), bytes >> 10)).collect()
 }
 
-/// The ticks since boot, and how many of all its CPUs' ticks were idle.
-fn ticks() -> (u64, u64) {
-    let up_ns = Clock::Monotonic.now_ns();
-    let busy_ns = crate::cgroup::cpu::used_since_boot_ns();
-    (up_ns / TICK_NS, (up_ns / TICK_NS * cpu_count()).saturating_sub(busy_ns / TICK_NS))
+/// The ticks since boot, and how many of all its CPUs' ticks were busy and idle. Each is rounded by itself, so that none goes back.
+fn ticks() -> [u64; 3] {
+    let (up_ns, busy_ns) = (Clock::Monotonic.now_ns(), crate::cgroup::cpu::used_since_boot_ns());
+    let all_ns = up_ns * cpu_count();
+    [up_ns, busy_ns.min(all_ns), crate::cgroup::cpu::idle_since_boot_ns(all_ns)].map(|ns| ns / TICK_NS)
 }
 
 fn cpu_count() -> u64 {
@@ -69,14 +69,14 @@ fn cpu_count() -> u64 {
 }
 
 fn uptime() -> String {
-    let (up, idle) = ticks();
+    let [up, _, idle] = ticks();
     format!("{}.{:02} {}.{:02}\n", up / 100, up % 100, idle / 100, idle % 100)
 }
 
 fn statistics() -> String {
-    let (up, idle) = ticks();
+    let [_, busy, idle] = ticks();
     let (count, booted) = (cpu_count(), Clock::Real.now_ns().saturating_sub(Clock::Monotonic.now_ns()) / SECOND_NS);
-    let share = |parts| format!("{} 0 0 {} 0 0 0 0 0 0", (up * count - idle) / parts, idle / parts);
+    let share = |parts| format!("{} 0 0 {} 0 0 0 0 0 0", busy / parts, idle / parts);
     let (all, each) = (share(1), (0..count).map(|cpu| format!("cpu{cpu} {}\n", share(count))).collect::<String>());
     format!(
         "cpu  {all}\n{each}intr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\nsoftirq{}\n",
