@@ -1,8 +1,13 @@
 # What the ledger and the guards cost
 
-All the fixes from 9b1f49ad (old) to f5a7ae04 (new) were measured together. A guest that starts 2,000 processes takes 37% longer, and Redis Sentinel's episode is probably slower.
-The noise was too large to show a change in the kubeadm suite or etcd. Every verdict was right.
-[A later measurement](#again-at-cf8b7f0e), of cf8b7f0e, found a suite of three files 19% slower. [The latest](#again-at-60a90408), of 60a90408, found it 14% slower, and the 2,000 processes 27%.
+The fixes since 9b1f49ad were measured together, five times. These are the latest figures for each kind of work:
+
+- [The whole kubeadm suite](#the-whole-suite-at-d00713dd), which fills 32 cores, gives 5% fewer episodes an hour.
+- With cores to spare, [a kubeadm boot](#the-performance-page-at-30b02853) takes 21% longer, and [a suite of three files](#again-at-60a90408) 14%.
+- A guest that starts [2,000 processes](#again-at-60a90408) takes 27% longer.
+- [Ten episodes on one core, forks, snapshots and commands](#the-performance-page-at-30b02853) show no clear loss, though the new commit had quieter neighbours.
+
+The next three sections are the first measurement, of 9b1f49ad (old) and f5a7ae04 (new). Its noise was too large to show a change in the suite or etcd.
 
 ## Method
 
@@ -80,7 +85,7 @@ A turn took 354 s (347–376) of the VM's CPU time with the new commit, against 
 
 ## The whole suite at d00713dd
 
-9b1f49ad (old) and d00713dd (new) took three turns each at `benches/suite.py --seed 13`: all 96 files, on all 32 cores of the same kind of VM, with nothing beside them. All 576 verdicts were right, and no attempt was lost.
+9b1f49ad (old) and d00713dd (new) took three turns each at `benches/suite.py --seed 13`: all 96 files, on all 32 cores of the same kind of VM, with nothing beside them. Each commit used its own cluster. All 576 verdicts were right, and no attempt was lost.
 
 | | old | new |
 |---|---|---|
@@ -91,3 +96,67 @@ A turn took 354 s (347–376) of the VM's CPU time with the new commit, against 
 
 The old commit's first run waited for its host. In the other two rounds the new one gave **5% and 6% fewer episodes an hour**, for 4% more CPU time.
 So most of the 14% that three files lose does not show when the cores are full, which fits its cause being cores that a cluster no longer uses.
+
+## The performance page at 30b02853
+
+9b1f49ad (old) and 30b02853 (new) took three turns each at `.venv/bin/python benches/figures.py`, the old one first, with no warm-up, on the same kind of VM.
+Each had its own release build, scripts, examples and `.ci/install`. No part failed. These are all the runs, in order. A ratio is the new median over the old, and is bold if the new median is outside the old range.
+
+| a whole turn | old | new |
+|---|---|---|
+| real seconds | 136.3, 124.5, 116.2 | 152.6, 144.2, 155.8 |
+| the VM's CPU time, seconds | 1,623, 1,536, 1,499 | 1,207, 1,128, 1,210 |
+| waits for the VM's host, seconds | 6.8, 2.2, 2.7 | 0.3, 0.2, 0.4 |
+
+An episode on one core is repeated for a minute, and its figure is the median of that, in seconds. The last row is a single boot.
+
+| episode | old | new | ratio |
+|---|---|---|---|
+| [PostgreSQL under Patroni](../benches/guests/busy-database.toml), at 200 requests a second | 50.816, 50.523, 45.745 | 49.815, 45.848, 48.222 | 0.95 |
+| [seven etcd members](../benches/guests/nine-minutes/etcd.toml) | 18.407, 17.100, 15.474 | 15.431, 13.407, 17.439 | **0.90** |
+| [Redis Sentinel](../benches/guests/nine-minutes/sentinel.toml) | 2.661, 2.667, 2.238 | 2.702, 2.377, 2.594 | 0.97 |
+| kubeadm with six workers, from the suite | 116.131, 108.133, 100.962 | 104.838, 93.266, 105.634 | 0.97 |
+| Kubernetes eviction | 14.450, 13.434, 12.747 | 11.243, 10.070, 12.503 | **0.84** |
+| Galera | 8.153, 7.660, 7.533 | 7.811, 6.690, 7.811 | 1.02 |
+| RabbitMQ | 28.111, 26.013, 25.665 | 26.477, 24.043, 27.706 | 1.02 |
+| Nomad | 10.455, 9.505, 9.163 | 10.455, 9.182, 9.580 | 1.01 |
+| ZooKeeper | 10.881, 10.818, 9.763 | 10.550, 8.563, 10.082 | 0.93 |
+| leases | 0.532, 0.519, 0.528 | 0.497, 0.404, 0.461 | **0.87** |
+| `control-planes.toml` to its fork, on eight cores | 69.7, 71.0, 68.2 | 84.1, 73.7, 85.9 | **1.21** |
+
+| `control-planes.toml`, and other forks | old | new | ratio |
+|---|---|---|---|
+| its pause at p99, µs | 24.6, 26.6, 22.5 | 18.4, 18.4, 20.5 | **0.75** |
+| its boot in `snapshots.py`, s | 73.84, 72.40, 64.98 | 82.43, 73.83, 88.07 | **1.14** |
+| a fork of it, s | 0.21, 0.19, 0.19 | 0.17, 0.18, 0.18 | **0.95** |
+| its `save`, s | 2.19, 1.89, 1.87 | 2.15, 1.81, 1.84 | **0.97** |
+| the file, MiB | 162, 164, 165 | 165, 163, 165 | 1.01 |
+| `start` from the stored trunk, s | 1.71, 1.82, 1.53 | 1.69, 1.42, 1.50 | **0.88** |
+| `start` on a fresh farm, s | 1.82, 2.09, 1.85 | 1.93, 1.81, 1.82 | 0.98 |
+| a fork of the restored cluster, s | 0.16, 0.26, 0.18 | 0.20, 0.19, 0.19 | 1.06 |
+| etcd: the first fork, ms | 50.0, 115.7, 99.4 | 54.4, 96.1, 103.2 | 0.97 |
+| etcd: later forks, ms | 51.9, 52.5, 53.7 | 51.0, 49.7, 49.0 | **0.95** |
+| etcd: a copy, MiB | 13.2, 14.2, 14.2 | 12.2, 13.2, 13.2 | 0.93 |
+| etcd: its source, MiB | 222, 222, 222 | 213, 213, 213 | **0.96** |
+| 1 GB of memory: the first fork, ms | 62.6, 60.9, 65.8 | 80.4, 63.1, 67.1 | **1.07** |
+| 1 GB of memory: later forks, ms | 60.4, 61.1, 69.9 | 67.6, 65.8, 64.5 | 1.08 |
+
+A copy of the member with 1 GB took 3.2 MiB, beside its source's 960, in every run.
+
+| command, ms | small: old | new | ratio | 1 GB of output: old | new | ratio |
+|---|---|---|---|---|---|---|
+| `check` | 76.3, 6.2, 8.4 | 6.8, 9.0, 7.8 | 0.93 | 9.5, 6.6, 7.4 | 8.6, 9.0, 7.7 | 1.16 |
+| `run` | 104.6, 110.3, 121.7 | 120.9, 103.8, 103.3 | **0.94** | 9317.5, 5129.4, 5297.3 | 4867.3, 4870.0, 4845.2 | **0.92** |
+| `logs` | 7.3, 8.5, 8.1 | 8.6, 6.7, 8.0 | 0.99 | 6043.4, 5100.3, 3330.4 | 5077.1, 3797.7, 4303.7 | 0.84 |
+| `explain` | 7.1, 7.1, 7.6 | 8.4, 7.4, 7.3 | 1.04 | 8.3, 7.1, 8.2 | 7.0, 5.9, 8.2 | **0.85** |
+| `timeline` | 6.5, 6.3, 9.1 | 9.7, 7.3, 8.0 | 1.23 | 2623.1, 3306.6, 2091.7 | 2878.7, 2125.6, 2750.6 | 1.05 |
+| `replay` | 133.6, 141.9, 132.4 | 132.3, 119.9, 134.6 | **0.99** | 9633.8, 5262.9, 5078.1 | 4629.4, 4293.9, 4369.5 | **0.83** |
+| `status` | 8.4, 12.0, 12.0 | 10.7, 9.6, 10.0 | 0.83 | 8.3, 10.1, 9.4 | 7.2, 9.9, 9.3 | 0.99 |
+| `save` | 58.0, 60.1, 59.4 | 53.4, 56.5, 56.5 | **0.95** | 2686.5, 2924.2, 2770.0 | 2498.7, 2194.5, 2192.4 | **0.79** |
+| `fork` | 70.9, 36.2, 35.9 | 31.8, 46.1, 30.6 | **0.88** | 26.9, 35.2, 30.4 | 32.9, 30.9, 29.2 | 1.02 |
+| `exec` | 22.0, 17.2, 16.8 | 18.1, 20.1, 16.2 | 1.05 | 15.5, 15.2, 15.8 | 15.2, 14.6, 15.6 | 0.98 |
+
+**The boot on eight cores is 21% slower, and 14% in `snapshots.py`.** In the first, every new run is slower than every old one. In the second, the ranges just touch. That fits c1f87cd0, since which a cluster whose computing is charged keeps to one core, but that change was not timed alone.
+The first fork of the member with 1 GB is 7% slower, at 67 ms, which is just outside the old range.
+
+**We claim no gain from the ratios under 1.** The parts run side by side, and the machine was 37 to 40% busy in the old turns, but 24 to 25% in the new. That probably favours the new commit, by an amount that we did not measure, and could hide a small loss.

@@ -1,7 +1,7 @@
 # Figures for 27ed8cc3, against 4f9a60a0
 
 The performance page had come to hold [figures from a dozen builds](earlier-figures.md) and several kinds of machine, so that few could be compared.
-Two commands now measure it: `benches/suite.py` and `benches/figures.py`. Each ran on an EPYC VM with 32 vCPUs and no other work, where the builds took turns, the older first. These are all the rounds.
+Two commands then measured it: `benches/suite.py` and `benches/figures.py`. Each ran on an EPYC VM with 32 vCPUs and no other work, where the builds took turns, the older first. These are all the rounds.
 
 ## The suite
 
@@ -11,6 +11,7 @@ Nobody had tuned on seed 13. Both sides had 4f9a60a0's cluster, which imports it
 |---|---|---|---|
 | episodes an hour | 589, 743, 826 | 1,075, 1,016, 1,129 | 1.83, 1.37, 1.37 |
 | the host's CPU time, seconds | 13,324, 11,361, 11,162 | 9,899, 10,511, 9,368 | 1.35, 1.08, 1.19 |
+| expected verdicts, of 288 | 287 | 288 | |
 | cores busy | 73, 76, 83% | 96, 97, 96% | |
 | waits for the VM's host, seconds | 263, 2, 1 | 9, 5, 2 | |
 
@@ -40,9 +41,35 @@ Both sides had today's programs and cluster. An episode is repeated for a minute
 | a fork of etcd, ms | 46, 54, 42 | 50, 46, 46 | |
 | a small `run`, ms | 427, 109, 104 | 102, 108, 104 | |
 
+For the first ten rows, the gains of the medians are 1.58, 1.28, 1.09, 1.01, 1.53, 1.16, 1.14, 1.06, 1.00 and 0.98.
+
 **Every target is missed.** They were 1.7 for the first three, 1.5 for kubeadm, 1.3 for Galera, RabbitMQ, Nomad and ZooKeeper, and 2.2 for the boot, with no worse a pause. On one core, kubeadm, Nomad, ZooKeeper and leases show no gain beyond the noise.
 
-**The cost of running the parts side by side.** A round takes two minutes in place of a quarter of an hour, but the neighbours are not equal. 27ed8cc3 borrows more cores for its boots, and has commands that 4f9a60a0 stops at, so its rounds used 1,414 s of CPU time against 920.
+**The cost of running the parts side by side.** A round takes two minutes in place of a quarter of an hour, but the neighbours are not equal. 27ed8cc3 borrows more cores for its boots, and has commands that 4f9a60a0 stops at, so its rounds used 1,414 s of CPU time against 920. The machine was about 40% busy, against 30%.
 That probably counts against it, by an amount that we did not measure. An earlier build had gained 1.12 on kubeadm, in turns on one core.
 
 The page used to give 11 ms for that fork and 47 ms for a small `run`. Those were of 596ea74, on another machine, and 4f9a60a0 is no faster here than today's build.
+
+## Forks and snapshots
+
+These figures, and those of the commands, are of 27ed8cc3. A time is the median from a request to its reply.
+
+| | time | size |
+|---|---|---|
+| a fork of seven etcd members and a writer | 46 ms, and 72 ms for the first | 14 MiB, beside its source's 207 |
+| a fork of a member with 1 GB of memory | 61 ms | 3 MiB, beside 960 |
+| a fork of `control-planes.toml` | 0.16 s | |
+| `save` of that cluster | 1.8 s | a file of 160 MiB |
+| `start` on a fresh farm, from that file; from a stored trunk | 1.8 s; 1.6 s | |
+
+## Commands
+
+Each time is a whole process. `run` and `replay` start a temporary farm, and the gigabyte is ten million lines.
+
+| command | a small episode | 1 GB of output |
+|---|---|---|
+| `run`; `replay` | 104 ms; 112 ms | 4.8 s; 4.9 s |
+| `logs`; `timeline` | 7 ms | 3.2 s; 2.1 s |
+| `save` | 55 ms | 2.5 s |
+| `fork`; `exec` | 30 ms; 14 ms | 30 ms; 15 ms |
+| `check`, `explain`, `status` | 7 to 8 ms | 7 to 9 ms |
