@@ -32,6 +32,12 @@ fn is_crowded(Memory { total_bytes, free_bytes }: Memory, largest_copy_bytes: Op
     is_short(Memory { total_bytes, free_bytes: free_bytes / 2 }, largest_copy_bytes.unwrap_or(0))
 }
 
+/// Of copies and whether each is a caller's. A batch's comes first, since a caller's need never end.
+/// All hosts have the same order, so those that share clusters cannot stop them all between them.
+fn spared(copies: impl IntoIterator<Item = (ClusterId, bool)>) -> Option<ClusterId> {
+    copies.into_iter().min_by_key(|(id, is_callers)| (*is_callers, *id)).map(|(id, _)| id)
+}
+
 impl Node {
     pub(super) async fn stop_copies_while_short(&self) -> Infallible {
         loop {
@@ -53,13 +59,12 @@ impl Node {
         }
     }
 
-    /// Every host spares its lowest id, so hosts that share clusters cannot stop them all between them.
     fn copies_to_stop(&self) -> Vec<(Part, BriefStop)> {
         let state = self.state.lock();
         let running = state.parts.iter().filter(|(_, held)| held.is_copy && held.state == PartState::Running);
-        let spared: Option<&ClusterId> = running.clone().map(|(id, _)| id).min();
+        let spared = spared(running.clone().map(|(id, held)| (*id, held.lineage.steered)));
         running
-            .filter(|(id, _)| Some(*id) != spared)
+            .filter(|(id, _)| Some(**id) != spared)
             .filter_map(|(_, held)| Some((held.part.clone()?, held.brief_stop.clone())))
             .collect()
     }
@@ -90,6 +95,12 @@ impl BriefStop {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_branch_waits_for_a_callers_fork_to_end() {
+        let copies = [(ClusterId(1), true), (ClusterId(3), false), (ClusterId(2), false)];
+        assert_eq!([spared(copies), spared([copies[0]])], [Some(ClusterId(2)), Some(ClusterId(1))]);
+    }
 
     #[test]
     fn copies_stop_while_one_of_them_could_still_rewrite_all_its_memory() {
