@@ -7,8 +7,8 @@
 //! A caller may be on the leader's side of a cut, and several hosts seldom stop at once. So if they fall silent together,
 //! callers' clusters are spared whoever is heard: those cannot run again, and no host is left to take their place.
 //!
-//! Some hosts may be on the leader's side too. So it also offers its place if it misses more hosts than it hears, and
-//! spares callers' clusters if it hears only agents on its own machine.
+//! Agents on its own machine show nothing of the network. If it hears only those it spares callers' clusters too, and
+//! offers its place if it has lost touch with more hosts than that.
 
 use super::{
     leader::Leader,
@@ -68,10 +68,10 @@ impl Cut {
 }
 
 impl Farm {
-    /// It takes a majority, or the two sides of a cut would take the lead from each other for ever.
+    /// Only those that it has once heard count, or the two sides of a cut would take the lead from each other for ever.
     fn misses_most_hosts(&self) -> bool {
         let count = |is: fn(&Host) -> bool| self.hosts.values().filter(|host| is(host)).count();
-        count(Host::is_missed) > count(Host::is_heard)
+        count(|host| host.has_joined && host.is_missed()) > count(Host::is_heard)
     }
 
     /// How many hosts on other machines are missed, unless one of those machines is reached.
@@ -148,13 +148,14 @@ impl Leader {
                 .then(|| fell_together.unwrap_or_else(|| silent() > 1));
             let missed = self.farm().missed_elsewhere();
             others_fell = hears && (missed > 1 || others_fell && missed > 0);
+            self.farm().hears_only_its_own = others_fell;
             self.farm().spares_callers = cut_from_hosts.is_on(now, fell_together == Some(true) || others_fell, None);
             if cut.is_lasting(now) {
                 self.doubts_callers.notify_waiters();
             }
 
             let is_alone = match hears {
-                true => self.farm().misses_most_hosts(),
+                true => others_fell && self.farm().misses_most_hosts(),
                 false => joined.as_mut().enable() || self.since.elapsed() >= SILENCE,
             };
             if let Some(nonce) = nonce.filter(|_| has_told.replace(is_alone) != Some(is_alone)) {

@@ -6,6 +6,7 @@
 
 use super::{EXPIRY, Hosts, LEASE};
 use crate::farm::state::{Farm, Host};
+use lockstep_api::link::SILENCE;
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
@@ -41,7 +42,7 @@ impl Hosts<'_> {
 
     fn tick(self, farm: &mut Farm) {
         self.age_unfound(farm, TICK);
-        let mut expired = Vec::new();
+        let (mut expired, mut spared) = (Vec::new(), Vec::new());
         let view = |host: &Host| (host.offer(), host.is_heard());
         farm.hosts.change_all(view, |name, host| {
             if !host.is_expected() {
@@ -50,8 +51,12 @@ impl Hosts<'_> {
             let is_spared = farm.spares_callers
                 && !host.has_successor()
                 && farm.clusters.on(name).any(|(_, cluster)| cluster.batch().is_none());
-            if !is_spared && !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
+            if (!is_spared || farm.hears_only_its_own) && !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
                 host.silence += TICK;
+            }
+            if is_spared && farm.hears_only_its_own && !host.is_local && host.is_missed() && host.silence >= LEASE {
+                host.silence = SILENCE;
+                spared.push(name.clone());
             }
             if host.record.lost_at_s.is_none() {
                 host.crowding.tick(TICK);
@@ -62,6 +67,11 @@ impl Hosts<'_> {
                 self.leader.replan.notify_one();
             }
         });
+        // They keep their leases, and lose only the episodes that can run again.
+        for name in spared {
+            self.lose_parts(farm, &name, EXPIRY, |_| true);
+            farm.limbo.remove(&name);
+        }
         let may_live = !expired.is_empty() && self.may_be_cut_off(farm);
         expired.iter().for_each(|name| self.lose_host(farm, name, EXPIRY, may_live));
         self.age_limbo(farm, TICK);

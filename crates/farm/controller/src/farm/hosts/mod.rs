@@ -96,6 +96,7 @@ impl<'a> Hosts<'a> {
         let (draining, drain) = (drain.is_some(), drain.unwrap_or_default());
         let host = Host {
             link: Some(link.clone()),
+            has_joined: true,
             ..Host::new(HostRecord { agent, draining, drain, lost_at_s: None, given_up: false })
         };
         if old.is_none_or(|old| old.record.lost_at_s.is_some()) {

@@ -59,6 +59,8 @@ pub struct Farm {
     pub unsettled: HashMap<String, Vec<(ClusterId, ClusterRecord)>>,
     /// All hosts have fallen silent together, so the leader may well be the one that is cut off.
     pub spares_callers: bool,
+    /// That is so though it hears agents on its own machine, which can take the others' episodes.
+    pub hears_only_its_own: bool,
     /// The lost hosts whose callers' clusters are kept for now, and for how long other hosts have been back without them.
     pub limbo: HashMap<String, Duration>,
     pub is_restored: bool,

@@ -42,6 +42,8 @@ pub struct Host {
     pub link: Option<Arc<Link>>,
     /// Its address is one of the leader's own, so it is heard in any cut.
     pub is_local: bool,
+    /// It has had a link in this term.
+    pub has_joined: bool,
     /// For how long the leader could have heard it, and has not.
     pub silence: Duration,
     /// It closed its link while it was still heard, as an agent that is killed does.
@@ -67,6 +69,7 @@ impl Host {
             is_local: UdpSocket::bind((record.agent.address.ip(), 0)).is_ok(),
             record,
             link: None,
+            has_joined: false,
             silence: Duration::ZERO,
             has_hung_up: false,
             presumed_silence: Duration::ZERO,
