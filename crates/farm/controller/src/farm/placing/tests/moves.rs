@@ -161,16 +161,20 @@ async fn hosts_that_fall_silent_together_keep_callers_clusters_for_ten_minutes_w
 
 #[tokio::test]
 async fn a_leader_that_hears_only_its_own_machine_offers_its_place_and_keeps_callers_clusters() {
-    // Whether the local host's silent peers are local too, how many they are, and whether it offers its place and keeps them.
-    for (are_local, idle, expected) in [(false, 1, (true, true)), (true, 1, (true, false)), (false, 0, (false, false))]
-    {
+    let cases: [(fn(&mut crate::farm::state::Host), _, _); 4] = [
+        (|silent| silent.is_local = false, 1, (true, true)),
+        (|silent| (silent.is_local, silent.has_joined) = (false, false), 1, (false, true)),
+        (|silent| silent.is_local = true, 1, (false, false)),
+        (|silent| silent.is_local = false, 0, (false, false)),
+    ];
+    for (describe, idle, expected) in cases {
         let stores = Stores::new();
         stores.state.write().leader =
             Some(lockstep_state::Candidate { url: String::new(), lock: 1, home: None, renews: true });
         let work = async |leader: &Arc<Leader>| {
             start(leader, &mut FakeAgent::join(leader, "holder"), 0).await;
             (0..idle).for_each(|_| drop(FakeAgent::join(leader, "idle")));
-            leader.farm().hosts.iter_mut().for_each(|(_, host)| host.is_local = are_local);
+            leader.farm().hosts.iter_mut().for_each(|(_, host)| describe(host));
             let local = FakeAgent::join(leader, "local");
             tokio::time::pause();
             let watch = async {
@@ -191,6 +195,42 @@ async fn a_leader_that_hears_only_its_own_machine_offers_its_place_and_keeps_cal
         assert_eq!(stores.term(usize::MAX, work).await, Some(expected));
         tokio::time::resume();
     }
+}
+
+#[tokio::test]
+async fn hosts_that_are_spared_hold_back_neither_their_episodes_nor_the_loss_of_a_local_agent() {
+    placing(&Stores::new(), async |leader| {
+        let mut holder = FakeAgent::join(leader, "holder");
+        let kept = start(leader, &mut holder, 0).await;
+        submit(leader, BATCH, &[PLAIN], None).await;
+        holder.launch().await;
+        Hosts::of(leader).drain("holder", true).unwrap();
+        let mut killed = FakeAgent::join(leader, "killed");
+        start(leader, &mut killed, 0).await;
+        let mut other = FakeAgent::join(leader, "other");
+        Hosts::of(leader).drain("killed", true).unwrap();
+        start(leader, &mut other, 0).await;
+        leader.farm().hosts.iter_mut().for_each(|(name, host)| host.is_local = *name == "killed");
+        let local = FakeAgent::join(leader, "local");
+        killed.hang_up();
+        tokio::time::pause();
+        let watch = async {
+            for _ in 0..30 {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                local.report_disk(1 << 30);
+            }
+        };
+        tokio::select! {
+            never = Hosts::of(leader).keep_watching_leases() => match never {},
+            never = leader.keep_listening() => match never {},
+            () = watch => tokio::time::resume(),
+        }
+        let farm = leader.farm();
+        assert!(farm.hosts["killed"].record.lost_at_s.is_some() && farm.clusters[&kept].is_paused());
+        let is_awaited = |cluster: &Cluster| cluster.part_on("holder").is_some_and(|part| !part.is_over());
+        assert_eq!(farm.clusters.values().filter(|cluster| is_awaited(cluster)).count(), 1);
+    })
+    .await;
 }
 
 #[tokio::test]
