@@ -6,7 +6,7 @@
 
 **Cause.** Code was never absent, and nor was what the kernel maps of a program as it starts it.
 
-**Fix.** With free computing those start absent too, if they are 4 MiB or more. They open with no word to the disk, so they meet none of its delays and faults, as before. That `node` now has 35 MB.
+**Fix.** With free computing those start absent too, at first only [from 4 MiB on](free-computing-counts-no-load-from-a-small-mapping.md). They open with no word to the disk, so they meet none of its delays and faults, as before. That `node` now has 35 MB.
 To a replay an absent page is like a wire, whose fetch also ends a burst: it holds no site, and is not shadowed or stepped from a copy. Generated code is left as it was, and so is a mapping that `mprotect` makes executable.
 
 **Test.** `memory::loads_from_mapped_files_count_with_free_computing_too`, with a new case in `memory_peaks.c` that fails without the fix. Linux judges that program.

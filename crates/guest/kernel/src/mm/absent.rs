@@ -4,7 +4,7 @@
 //! burst and fetches its page, and the cached pages around that are then opened. The kernel's own loads leave absent pages as they are,
 //! so a replay has the same ones. Code and the program's own file never wait for the disk.
 //!
-//! With free computing a large mapping starts absent anyway, even one of those, and opens a block at a time, so that
+//! With free computing a file's mapping starts absent anyway, even one of those, and opens a block at a time, so that
 //! [its loads](super::file_pages) are known.
 
 use super::{

@@ -20,9 +20,6 @@ use lockstep_platform::{
 /// A process that maps less, as a shell does, is not made to ask the sandbox for its page map just for this.
 const LEAST_ASKED_FOR_BYTES: usize = 4 << 20;
 
-/// A smaller mapping is not worth the faults.
-const LEAST_TRAPPED_BYTES: usize = 4 << 20;
-
 /// A shorter list is quickly made anew, and the lag of the host's count would be much of it.
 const LEAST_KEPT_BYTES: usize = 32 << 20;
 /// An old list will do while the host's count has strayed from it by at most one part in this many.
@@ -63,11 +60,7 @@ impl Region {
     }
 
     pub(super) fn are_loads_trapped(&self) -> bool {
-        self.bytes() >= LEAST_TRAPPED_BYTES
-            && self.extent().is_some()
-            && self.file.is_some()
-            && !self.is_generated_code()
-            && !host_tells_of_loads()
+        self.extent().is_some() && self.file.is_some() && !self.is_generated_code() && !host_tells_of_loads()
     }
 
     /// The most that loads from it can add to its space's figures.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: With free computing, pages that were only read or run in a file's mapping of under 4 MiB are in no figure of memory, so a process with many such mappings can pass a budget that it fails on Linux.
 # Expects: a process that has read 64 MiB through 32 mappings has a peak of at least that. CONTROL=1 uses 8 mappings.
 # Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
