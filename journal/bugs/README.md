@@ -62,6 +62,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [branch-with-many-faults-cannot-be-replayed](branch-with-many-faults-cannot-be-replayed.md) | A branch with many faults could not be replayed | mended |
 | [branches-draw-the-same-ports](branches-draw-the-same-ports.md) | Every branch drew the same ports | mended |
 | [branches-escape-memory-cap](branches-escape-memory-cap.md) | Forked branches passed over their memory cap | mended |
+| [branches-starve-for-ever-behind-a-callers-fork](branches-starve-for-ever-behind-a-callers-fork.md) | Branches stood still for ever behind a caller's fork | mended |
 | [branchs-reboot-does-not-keep-its-trunk-going](branchs-reboot-does-not-keep-its-trunk-going.md) | A branch's `reboot` did not keep its trunk going | mended |
 | [bridge-mode-joins-the-projects-network](bridge-mode-joins-the-projects-network.md) | `network_mode: bridge` put a service on the project's network | mended |
 | [brief-collect-deletes-a-whole-copy-of-the-same-run](brief-collect-deletes-a-whole-copy-of-the-same-run.md) | `collect --brief` deleted a whole copy of the same run | mended |
@@ -350,7 +351,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forward-turns-reset-into-clean-end](forward-turns-reset-into-clean-end.md) | `forward` turned a reset into a clean end | mended |
 | [forwarded-reply-test-fails-by-chance](forwarded-reply-test-fails-by-chance.md) | The test of a forwarded reply failed once | mended |
 | [forwarder-is-slow-to-serve-again](forwarder-is-slow-to-serve-again.md) | A forwarder that had run out of descriptors was slow to serve again | mended |
-| [free-computing-counts-no-load-from-a-small-mapping](free-computing-counts-no-load-from-a-small-mapping.md) | With free computing, loads from a small mapping are in no figure | open |
+| [free-computing-counts-no-load-from-a-small-mapping](free-computing-counts-no-load-from-a-small-mapping.md) | With free computing, loads from a small mapping are in no figure | mended |
 | [free-computing-counts-no-page-of-code](free-computing-counts-no-page-of-code.md) | With free computing, code was in no figure of memory | mended |
 | [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file were in no figure | mended |
 | [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
@@ -417,7 +418,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [idle-connections-to-etcd-stay-for-minutes](idle-connections-to-etcd-stay-for-minutes.md) | Idle connections to etcd stayed for minutes | mended |
 | [idle-old-controller-discards-the-log](idle-old-controller-discards-the-log.md) | An idle controller of the earlier release had the log discarded | mended |
 | [idle-threads-slow-every-signal](idle-threads-slow-every-signal.md) | A signal was charged for every thread of its process | mended |
-| [idle-time-in-proc-stat-goes-back](idle-time-in-proc-stat-goes-back.md) | The idle time in `/proc/stat` goes back | open |
+| [idle-time-in-proc-stat-goes-back](idle-time-in-proc-stat-goes-back.md) | The idle time in `/proc/stat` goes back | mended |
 | [ignored-second-signal-cancels-the-firsts-excuse](ignored-second-signal-cancels-the-firsts-excuse.md) | A second signal that was ignored failed a right shutdown | mended |
 | [image-folder-replaced-by-file-refused](image-folder-replaced-by-file-refused.md) | An image in which a file replaces a folder was refused | mended |
 | [image-loses-files-after-a-sized-folder](image-loses-files-after-a-sized-folder.md) | An image lost the files after a folder or link with a size | mended |
@@ -505,6 +506,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |
 | [later-episode-is-called-damaged](later-episode-is-called-damaged.md) | A later release's episode was called damaged | mended |
 | [latin-1-junit-file-loses-its-names](latin-1-junit-file-loses-its-names.md) | A JUnit file in ISO-8859-1 lost names with accents | mended |
+| [lead-swings-for-ever-if-no-side-of-a-cut-has-most-hosts](lead-swings-for-ever-if-no-side-of-a-cut-has-most-hosts.md) | The lead swung for as long as a cut lasted | mended |
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
 | [leader-change-kills-a-fork-of-a-moved-cluster](leader-change-kills-a-fork-of-a-moved-cluster.md) | A change of leader killed a fork of a moved cluster | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
@@ -1154,6 +1156,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [trunk-that-fills-the-only-disk-stops-the-farm](trunk-that-fills-the-only-disk-stops-the-farm.md) | A trunk that filled the only disk stopped the farm | mended |
 | [truthy-condition-in-a-forked-worker-ends-the-run](truthy-condition-in-a-forked-worker-ends-the-run.md) | A truthy condition in a forked worker ended the run | mended |
 | [two-commands-mix-one-folder-of-results](two-commands-mix-one-folder-of-results.md) | Two commands mixed one folder of results | mended |
+| [two-dead-hosts-stall-batches-for-ten-minutes-beside-an-idle-local-agent](two-dead-hosts-stall-batches-for-ten-minutes-beside-an-idle-local-agent.md) | Two dead hosts stalled batches beside an idle local agent | mended |
 | [undone-burst-leaves-a-deeper-stack](undone-burst-leaves-a-deeper-stack.md) | A burst that a replay undid left the stack deeper | mended |
 | [undone-restore-drops-newer-tokens](undone-restore-drops-newer-tokens.md) | Undoing a restore dropped the newer tokens | mended |
 | [undone-restore-revokes-tokens-of-the-released-build](undone-restore-revokes-tokens-of-the-released-build.md) | An undone restore revoked the tokens that 9b1f49ad had made | mended |
