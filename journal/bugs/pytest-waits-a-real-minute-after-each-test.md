@@ -6,3 +6,4 @@
 - **Fix:** Under a hold of the test's own process, that wait is left to the teardown's check. A fixture's `remove()` at first spared the cluster that check, as a tester showed, and no longer does.
 - **Test:** `test_a_recovery_is_awaited_only_once_a_fixtures_hold_has_ended`.
 - **Cost:** A crash loop in such a test is an error of its teardown, and no failure of its body.
+- **Regression:** A tester, a model, found that the check at `remove()` then judged what a fixture's orderly stop had done. It now comes as the last hold ends: `test_a_fixture_may_break_a_cluster_that_has_recovered_and_remove_it`.

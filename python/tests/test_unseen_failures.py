@@ -363,6 +363,26 @@ def test_a_recovery_is_awaited_only_once_a_fixtures_hold_has_ended(pytester: pyt
     result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*"])
 
 
+def test_a_fixture_may_break_a_cluster_that_has_recovered_and_remove_it(pytester: pytest.Pytester) -> None:
+    write_service(pytester, "[ -e /x ] && [ ! -e /stop ] && sleep 1d; : > /x; exit 1")
+    pytester.makepyfile("""
+        import pytest
+
+        @pytest.fixture
+        def held(cluster):
+            with cluster.hold():
+                yield
+            cluster.exec("db", ["sh", "-c", ": > /stop"])
+            cluster.relaunch("db")
+            cluster.advance(2)
+            cluster.remove()
+
+        @pytest.mark.episode("c.yaml", images="images", until=1)
+        def test_it(held): pass
+    """)
+    pytester.runpytest_subprocess().assert_outcomes(passed=1)
+
+
 def test_a_testcase_that_skips_itself_hides_no_crash(pytester: pytest.Pytester) -> None:
     pytester.makefile(".toml", e="member = [{name = 'm', command = ['sh', '-c', 'sleep 2; false']}]")
     pytester.makepyfile("""

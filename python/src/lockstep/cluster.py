@@ -573,6 +573,8 @@ class Cluster:
             raise
         with self._unless_ended():
             release()
+        if os.getpid() == pid and not self._holds() and (watch := self._connection.watches.all.get(self.id)):
+            watch.await_recovery()
 
     def _explained(self, refusal: LockstepError) -> LockstepError:
         """For a note, which does not count as telling the caller of a report."""

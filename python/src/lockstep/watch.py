@@ -69,6 +69,14 @@ class Watch:
             except LockstepError as error:
                 self._last = error
 
+    def await_recovery(self) -> None:
+        """Makes a check that was put off, before a teardown goes on to stop things. Only a failure is kept."""
+        if self.awaits_recovery:
+            with contextlib.suppress(LockstepError):
+                found = self.untold(is_final=True)
+                self.awaits_recovery = bool(found.reasons)
+                self._last = found if found.reasons else self._last
+
     def take_in(self, childs: "Watch") -> None:
         """A forked process has removed the cluster."""
         self._last, self.is_over = self._last or childs._last, self.is_over or childs.is_over
