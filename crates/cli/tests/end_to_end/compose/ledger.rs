@@ -543,8 +543,8 @@ fn a_service_that_has_recovered_may_exit_after_the_verdict() {
 }
 
 #[test]
-fn a_mounts_place_is_made_at_each_start_and_no_sooner() {
-    let job = setting_up("sleep 1; mkdir /v/app", json!({"volumes": ["v:/v"]}));
+fn a_mount_that_has_moved_is_made_again_at_each_start() {
+    let job = setting_up("sleep 1; mv /v/app /v/first", json!({"volumes": ["v:/v"]}));
     let after_job = json!({"job": {"condition": "service_completed_successfully"}});
     let keys = json!({"volumes": ["v:/v", "./own:/v/app/own"], "depends_on": after_job, "restart": "always"});
     let app = service("cat /v/app/own; [ -e /v/old ] && exec sleep 1d; mv /v/app /v/old", keys);

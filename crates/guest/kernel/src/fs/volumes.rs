@@ -102,7 +102,7 @@ pub fn missing_volume(path: &str) -> Option<String> {
 
 /// Mounts those that are not there. It waits for the members that it shares volumes with.
 ///
-/// A dependency may yet make a part of a shared volume or point a link elsewhere, and must find no mount's place there. So
+/// A dependency may yet make a part of a shared volume or point a link elsewhere. So
 /// before the start such a mount is put off, with those in it. It says whether any was. As in Docker, each start mounts
 /// what has a part's name by then, at what has its place's name.
 pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
@@ -118,7 +118,7 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
         }
         let is_unready = |it: service::Sharing| vfs::shared::has_plain_part(it.volume, &wanted.subpath) == Ok(false);
         if put_off.iter().any(|outer| wanted.path.starts_with(outer))
-            || !has_started && (lies_in_shared(wanted) || wanted.shared.is_some_and(is_unready))
+            || !has_started && wanted.shared.is_some_and(is_unready)
         {
             put_off.push(format!("{}/", wanted.path));
             continue;
