@@ -8,3 +8,4 @@
 - **Cost:** `job & wait $!; [ $? = 143 ]` makes the same calls as the bug, and is `incomplete` if it ends there. It can run `sleep 1`.
 - **What failed, or was rejected:** By argument: to count every death would take the pass from a program that checks its child's end by itself, and to accept only assertions would take it from `server & wait; cmp a b`. A tester, a model, showed that the first version knew a shell by its name, and so missed every script with a `#!` line. It now goes by the program's file.
 - **Not covered:** A program that only tidies up passes for a check. So does [a driver that survives](driver-that-a-term-kills-beside-a-survivor-passes.md).
+- **Regressions:** A tester, a model, found that a wrapper which passed the code on still left a doubt, and that a BusyBox applet which a shell had become counted as that shell. Both are mended, with cases in the test.

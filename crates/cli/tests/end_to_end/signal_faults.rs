@@ -202,6 +202,8 @@ fn a_success_after_a_death_whose_code_a_shell_may_drop_needs_a_check_between() {
         (format!("printf '#!/bin/sh\\n{driver} & wait' > /t; chmod +x /t; /t"), "incomplete"),
         (format!("{driver} & wait; {}", assertion(true)), "pass"),
         (format!("{driver} & wait; /bin/true"), "pass"),
+        (format!("sh -c '{driver} & wait $!'; [ $? = 143 ]"), "pass"),
+        (format!("{driver} & exec busybox sleep 5.5"), "pass"),
         (format!("exec python3 -c 'import os; os.system(\"{driver} & wait\")'"), "pass"),
         (format!("exec timeout 99 sh -c '{driver} & wait'"), "incomplete"),
         (format!("{driver} & wait; exec /bin/true"), "pass"),

@@ -285,9 +285,13 @@ fn note_background_end(process: &Process, status: Status, fatal: Option<Sender>)
     };
     if !is_by_fault && has_exited && !ends.iter().any(has_waited) {
         ends.retain(|end| !end.awaits_check || !is_over(end));
-    } else if is_by_fault
+    } else if is_by_fault && code != 0 {
+        // It has passed a code on, and dropped none.
+        ends.retain(|end| !end.awaits_check || !end.descends_from(process));
+    }
+    if is_by_fault
         && process.signals.seems_in_background()
-        && parent.is_some()
+        && parent.as_ref().is_some_and(|it| it.loaded_ns() <= process.started_ns)
         && core::iter::successors(parent, |it| it.parent()).all(|it| is_shell(&it))
     {
         ends.push(End { awaits_check: true, ..End::new(process, 0, false) });
@@ -297,7 +301,9 @@ fn note_background_end(process: &Process, status: Status, fatal: Option<Sender>)
 /// By its program's file, since one that runs a script has that script's name.
 fn is_shell(process: &Process) -> bool {
     let place = process.program().and_then(|it| crate::vfs::location_of(&it.file).as_last_seen().dentry.place());
-    place.is_some_and(|(_, name)| SHELLS.iter().any(|shell| *name == *shell.as_bytes()))
+    place.is_some_and(|(_, name)| {
+        SHELLS.iter().any(|shell| name.split(|byte| *byte == b'.').next() == Some(shell.as_bytes()))
+    })
 }
 
 /// Sees what each process writes as assertions. One that is only declared has not been hit.
