@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A service that exits with an error less than once a minute passes, however often it does, if any fault stays in force.
+# Known issue: A service that exits with an error less often than every two minutes passes, however often it does, if any fault stays in force.
 # CONTROL=1 has no fault. Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 command -v "$LOCKSTEP_BIN" > /dev/null || { echo "it needs LOCKSTEP_BIN"; exit 2; }
@@ -12,7 +12,7 @@ mkdir -p images/box/{bin,etc,tmp}; cp /bin/busybox images/box/bin || cannot "no 
 for name in $(/bin/busybox --list | grep -vx busybox); do ln -s busybox "images/box/bin/$name"; done
 cat > c.yaml <<'END'
 services:
-  app: {image: box, restart: always, network_mode: none, command: [sh, -c, 'sleep 70; echo panic; exit 2']}
+  app: {image: box, restart: always, network_mode: none, command: [sh, -c, 'sleep 150; echo panic; exit 2']}
   other: {image: box, command: sleep 1d}
   tests: {image: box, command: sleep 1800}
 END

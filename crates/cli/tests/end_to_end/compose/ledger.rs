@@ -553,6 +553,17 @@ fn a_mount_that_has_moved_is_made_again_at_each_start() {
 }
 
 #[test]
+fn a_standing_fault_excuses_only_a_slow_loop_that_ends_with_it() {
+    let keys = "fork_at = '0s'\nservice.tests.verdict = true\nfault = [{at = '1s', kill = 'db'}]";
+    for (check, outcome, words) in [("false", "fail", "app keeps exiting"), ("nslookup -type=a db", "pass", "")] {
+        let app = service(&format!("while :; do sleep 70; {check}; done"), json!({"restart": "always"}));
+        let services =
+            json!({"app": app, "db": service("sleep 1d", json!({})), "tests": service("sleep 420", json!({}))});
+        project(services, &[]).ends(keys, outcome, words);
+    }
+}
+
+#[test]
 fn each_start_mounts_what_a_path_leads_to_by_then() {
     let change = "cd /d; sleep 1; sed -i s/old/new/ file; mv dir gone; mkdir dir; echo new > dir/file; rm -f /v/*";
     let job = service(change, json!({"volumes": ["./d:/d", "v:/v"]}));

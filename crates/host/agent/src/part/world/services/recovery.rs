@@ -12,6 +12,9 @@ use lockstep_episode::Action;
 use lockstep_record::Cause;
 use serde::{Deserialize, Serialize};
 
+/// Twice this fits in the five minutes for which the pytest plugin awaits a recovery.
+const LONGEST_DISTURBED_NS: u64 = 120_000_000_000;
+
 /// A service's exits with errors.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Errors {
@@ -19,7 +22,7 @@ pub struct Errors {
     failing: Option<(u64, i32)>,
     /// How long it must run for that, or 0 once it has.
     needed_ns: u64,
-    /// Its two longest runs that ended in an error with no fault to blame, the longer first.
+    /// Its two longest runs that ended in an error with no new fault to blame, the longer first.
     longest_ns: [u64; 2],
 }
 
@@ -54,7 +57,9 @@ impl World {
         if self.services.is_past_verdict && self.services.states[usize::from(member)].errors.failing.is_none() {
             return;
         }
-        let is_its_own = self.services.last_fault_ns <= start_ns && !self.is_disturbed();
+        // A standing fault may be to blame, but it is undone in the end. So that costs only time, if the run was short.
+        let is_short = now_ns.saturating_sub(start_ns) <= (self.plan.episode.limit_ns / 16).min(LONGEST_DISTURBED_NS);
+        let is_its_own = self.services.last_fault_ns <= start_ns && (is_short || !self.is_disturbed());
         let (sound_ns, errors) =
             (self.plan.episode.recovery_ns(), &mut self.services.states[usize::from(member)].errors);
         if is_its_own {
