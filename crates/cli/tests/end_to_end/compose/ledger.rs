@@ -564,6 +564,16 @@ fn a_standing_fault_excuses_only_a_slow_loop_that_ends_with_it() {
 }
 
 #[test]
+fn a_boot_makes_a_removed_part_of_a_private_volume_again() {
+    let db = setting_up(
+        "touch /logs/x; rm -r /data/logs; sync; sleep 1d",
+        json!({"volumes": ["./d:/data", "./d/logs:/logs"]}),
+    );
+    let scratch = project(json!({"db": db, "w": service("sleep 1d", json!({}))}), &[]);
+    scratch.write("d/logs/old", "").ends(&after_5s("restart = 'db'"), "pass", "");
+}
+
+#[test]
 fn each_start_mounts_what_a_path_leads_to_by_then() {
     let change = "cd /d; sleep 1; sed -i s/old/new/ file; mv dir gone; mkdir dir; echo new > dir/file; rm -f /v/*";
     let job = service(change, json!({"volumes": ["./d:/d", "v:/v"]}));
