@@ -574,6 +574,17 @@ fn a_boot_makes_a_removed_part_of_a_private_volume_again() {
 }
 
 #[test]
+fn no_start_after_the_verdict_counts() {
+    let app = service("mkdir /once && exit 1; sleep 1d", json!({"restart": "on-failure"}));
+    let late = service("sleep 1d", json!({"post_start": [{"command": ["sleep", "30"]}]}));
+    let scratch = project(json!({"app": app, "late": late, "tests": service("sleep 10", json!({}))}), &[]);
+    for fault in ["", "{at = '0s', freeze = 'late'}"] {
+        let keys = format!("fork_at = '0s'\nservice.tests.verdict = true\nfault = [{fault}]");
+        scratch.ends(&keys, "incomplete", "before late had started");
+    }
+}
+
+#[test]
 fn each_start_mounts_what_a_path_leads_to_by_then() {
     let change = "cd /d; sleep 1; sed -i s/old/new/ file; mv dir gone; mkdir dir; echo new > dir/file; rm -f /v/*";
     let job = service(change, json!({"volumes": ["./d:/d", "v:/v"]}));

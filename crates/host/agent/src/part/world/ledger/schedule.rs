@@ -62,6 +62,13 @@ impl World {
         Some(self.came_before(&what, advice, *drawn))
     }
 
+    /// Whether a member that had been launched by the verdict owes its start.
+    pub(in super::super) fn is_owed_a_start(&self) -> bool {
+        let owes =
+            |member, done_ns| self.life(member).has_launched(done_ns) && self.debt_of_start(member, done_ns).is_some();
+        self.verdict_ns().is_some_and(|done_ns| (0..self.lives.len() as u16).any(|member| owes(member, done_ns)))
+    }
+
     fn debt_of_start(&self, member: u16, done_ns: u64) -> Option<Claim> {
         let (life, spec) = (self.life(member), &self.plan.episode.members[usize::from(member)]);
         // A run that goes on past its verdict boots those that were off, and starts those that waited.

@@ -112,9 +112,11 @@ impl World {
         Some((plan.names[usize::from(member)].clone(), undoings.map(|it| it.to_line(&plan.names)).collect()))
     }
 
-    /// Whether a run goes on after its checks have passed.
+    /// Whether a run goes on after its checks have passed. One that cannot pass does not, lest a late start count.
     pub(in super::super) fn awaits_recovery(&self) -> bool {
-        self.first_unrecovered().is_some() && self.plan.episode.upgraded_from.is_none()
+        self.first_unrecovered().is_some()
+            && self.plan.episode.upgraded_from.is_none()
+            && (self.services.is_past_verdict || !self.is_owed_a_start())
     }
 
     /// A run that goes on for a recovery judges only the exits of services that have not recovered. The end of the tests, or
