@@ -197,7 +197,7 @@ An audit by models found fourteen between 4f9a60a0 and 9b1f49ad. The same reader
 | 44448c69, the page's size | The page had grown by design, and the bounds on the log itself are the same. **Stands.** |
 | 2cde16b0, `PATIENCE_SECONDS = 1800` in `checks/main_job.py` | It has had that value since the file was made, so nothing was loosened. It only ends a hang, in a check that takes 980 s and is not in CI. That check times no takeover, which `checks/farm_rules.py` does. **Stands.** |
 
-## From 60a90408 to 01448079
+## From 60a90408 to 1da61745
 
 The reader was a model that wrote none of these, and it went through every commit. It ran none of the Rust or Python tests.
 It ran the scripts that were deleted or narrowed, as they were before that, on a release build of 2d61dc78, unless a ruling says otherwise.
@@ -207,6 +207,7 @@ It ran the scripts that were deleted or narrowed, as they were before that, on a
 | e7bc5331 | `a_folder_of_which_others_mount_only_files_is_on_its_services_disk` | Mixed, unlisted. It went with the fix that it tested, which lost writes. Its case is an open bug again, whose script now has a file where it had a folder. 8975ea48 tests what that fix broke. **Stands, looser by that bug.** |
 | a3b45af6 | `advance-and-logs-give-up-in-a-short-cut.sh` | Mixed, unlisted. Deleted as mended, yet it still exits with 1. It was wrong, since its cut never ends. With a cut that ends 10 s after the loss it passes, and fails on a build from before the fix. Its successor requires only the 503, so no test has a client outlast a whole cut. **Stands, slightly looser.** |
 | 084ea87a | `a_run_that_goes_on_for_a_recovery_judges_no_other_exit` | The test is new since 60a90408. It no longer requires that the tests run once, since that rule failed sound runs and was undone. Their second run now fails, and must not count. **Stands, looser by that rule.** |
+| e28e4ea5 | `a_mounts_place_is_made_at_each_start_and_no_sooner` | Mixed. This new test loses its "no sooner" with the fix that is undone, and that half becomes the script of an open bug. The other half gains a move. **Stands, looser by that bug.** |
 
 | commit | the rest |
 |---|---|
@@ -216,9 +217,13 @@ It ran the scripts that were deleted or narrowed, as they were before that, on a
 | c00ae10f, 110fed35, 299a1cef, 1503bc0e, f3fe6de7 | An argument, a field of a fixture, a field's visibility, an import, and tests that move with their file. All but the first are mixed. **As strict.** |
 | afc18acf | Only a comment goes. **As strict.** |
 | bfb22c39, 5b3eaf00, ab3b4f57, 61ef0530, 8975ea48, 2e894249, 0ecc8e48, 1503bc0e, 6391b47f, 2d61dc78 | Mixed. They delete eleven scripts of mended bugs. Each passes, and has a test of its case. Of the three calls after `mkdir` in the script of 2d61dc78, the test has only `chmod`. **As strict,** but for those two calls. |
-| c781184a, a0663c46 | Mixed. They delete three more, which the reader did not run on a mended build. The first needed luck, and its successor overshoots every time. The other two become tests with a full disk in place of a partition, which require both answers of `retry`. **Stricter.** |
+| c781184a, a0663c46 | Mixed. They delete three more. The first needed luck and was not run, and its successor overshoots every time. The other two pass on a build of 01448079, and become tests with a full disk in place of a partition, which require both answers of `retry`. **Stricter.** |
 | aaaa2b70, 1503bc0e, dae90955 | Mixed. Three scripts are narrowed to what is left of their bugs. Each old one passes and has a test, and each new one shows its bug. **As strict.** |
 | aaaa2b70, 03a84d19 | The script of the killed writer loses its assertion, for a fix that was then undone. It shows its bug with or without that. **As strict.** |
+| da34c45d | A new test had required a leader to offer its place when only hosts of its own machine fell silent. 08140120 changed that rule, since no cut explains such silence. The outcomes are still exact, and there is one more case. **As strict.** |
+| f70e127c | Mixed. A new test gains two cases. **Stricter.** |
+| d69014fe, fd03e50d | Mixed. A script that needed luck becomes a test with five times its readings, and another moves to `mended` with the same check. The reader ran neither on a mended build. **As strict.** |
+| c1ac2fcd, d6520733, 1da61745 | Mixed. They narrow one script and delete two. Each old one passes on their author's debug build, and the narrowed one shows its bug. Each has a test, though none with the first's slow link or the last's `crash`. **As strict,** but for those two cases. |
 | f3365e73, d8bae3a2, 2d61dc78 | A script's path, and the words of two known issues. **As strict.** |
 
 6ba6b4af is the reader's own, and nobody else has read it. A new script had found the project's Python only if that was on `PATH`, which in CI it is not. It checks the same.
