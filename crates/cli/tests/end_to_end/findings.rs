@@ -258,20 +258,3 @@ fn a_written_fault_that_was_shrunk_beside_a_drawn_one_is_retried_as_written() {
         farm.lockstep(&["retry", "small/e.sweep-0", "e.toml", "--runs", "3", "--set", most]).exits(code);
     }
 }
-
-#[test]
-fn a_failure_before_the_fork_is_retried_with_its_branchs_faults() {
-    let farm = Farm::up(1);
-    let episode = r#"computing = 'free'
-        seed = 1
-        vars = { most = 5 }
-        fork_at = '10s'
-        fault = [{ at = '1s', disk = { member = 'm', full = true } }]
-        branch = [{ name = 'back', fault = [{ at = '15s', disk = { member = 'm' } }] }]
-        member = [{ name = 'm', verdict = true, command = ['bash', '-c',
-            'for n in $(seq 40); do sleep 1; if echo > /f$n; then bad=0; else ((++bad < {most})) || exit 1; fi; done'] }]"#;
-    farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
-    for (most, code) in [("most=12", 1), ("most=20", 0)] {
-        farm.lockstep(&["retry", "out/e.back", "e.toml", "--runs", "3", "--set", most]).exits(code);
-    }
-}

@@ -10,7 +10,6 @@ pub use findings::Findings;
 use super::{
     ResultFolder,
     destination::Destination,
-    folder::BRANCH,
     junit::{Cases, Junit},
     place::Place,
     plan::{self, Overrides},
@@ -22,7 +21,7 @@ use crate::{
 };
 use futures_util::TryFutureExt;
 use lockstep_api::{Goal, Outcome, Record, RetrySettings, SearchSettings, Submission, word};
-use lockstep_episode::{Episode, Programs, units};
+use lockstep_episode::{Episode, units};
 use lockstep_record::signs;
 use std::path::{Path, PathBuf};
 
@@ -130,7 +129,7 @@ impl Retry {
         let plan = async |_: &Destination| {
             let (folder, record) = failed_run(&folder)?;
             let retry = Some(settings(&folder, record, runs)?);
-            let old = with_its_branch(folder.replay()?, &folder);
+            let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
             let mut new = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             new.branches.retain(lockstep_episode::Branch::is_written);
@@ -138,18 +137,6 @@ impl Retry {
             Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
         };
         shared.run(plan, out, printer).await
-    }
-}
-
-/// A trunk that fails before its fork has not heard of its branch's faults, which may undo its own.
-fn with_its_branch(trunk: Episode, folder: &ResultFolder) -> Episode {
-    let alone =
-        trunk.as_branch.is_empty().then(|| lockstep_episode::load(&folder.path().join(BRANCH), Programs::OnTheFarm));
-    match alone {
-        Some(Ok(Episode { faults, as_branch, .. })) if !as_branch.is_empty() && faults.starts_with(&trunk.faults) => {
-            Episode { faults, as_branch, ..trunk }
-        }
-        _ => trunk,
     }
 }
 
