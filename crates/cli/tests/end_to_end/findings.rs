@@ -258,3 +258,19 @@ fn a_written_fault_that_was_shrunk_beside_a_drawn_one_is_retried_as_written() {
         farm.lockstep(&["retry", "small/e.sweep-0", "e.toml", "--runs", "3", "--set", most]).exits(code);
     }
 }
+
+#[test]
+fn faults_that_came_after_a_failure_are_retried_too() {
+    let farm = Farm::up(1);
+    let episode = r#"computing = 'free'
+        seed = 1
+        vars = { most = 5 }
+        fault = [{ at = '1s', disk = { member = 'm', full = true } }, { at = '9s', disk = { member = 'm' } },
+            { at = '15s', disk = { member = 'm', full = true } }, { at = '45s', disk = { member = 'm' } }]
+        member = [{ name = 'm', verdict = true, command = ['bash', '-c',
+            'for n in $(seq 60); do sleep 1; if echo > /f$n; then bad=0; else ((++bad < {most})) || exit 1; fi; done'] }]"#;
+    farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
+    for (most, code) in [("most=12", 1), ("most=40", 0)] {
+        farm.lockstep(&["retry", "out/e", "e.toml", "--runs", "3", "--set", most]).exits(code);
+    }
+}

@@ -146,7 +146,7 @@ impl Retry {
             companions: in_any_build(old, &failure::all(&settings.record)).collect(),
             otherwise: Vec::new(),
             diverted: Default::default(),
-            times: Times::of(new, old),
+            times: Times::of(new, old, settings.record.clock_ns),
             margins: Margins::default(),
             sides,
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),

@@ -72,7 +72,7 @@ pub struct Times {
     /// Its own faults, and those of the branch that the failure came from.
     #[serde(default)]
     written: Vec<Span>,
-    /// Its own plans that the failure may have come from, unless that had one of them as it is.
+    /// Its own plans that the failure may have come from, unless that had one of them as it is, and met all its faults.
     #[serde(default)]
     origins: Vec<Vec<Span>>,
 }
@@ -98,12 +98,13 @@ fn plans_like(episode: &Episode, failed: &Episode) -> Vec<Vec<Fault>> {
 }
 
 impl Times {
-    pub fn of(episode: &Episode, failed: &Episode) -> Self {
+    pub fn of(episode: &Episode, failed: &Episode, end_ns: u64) -> Self {
         let is_named = |it: &&Branch| it.is_written() && failed.as_branch.iter().any(|fork| fork.name == it.name);
         let branch = episode.branches.iter().find(is_named);
         let faults = with_trunk(episode, branch.map_or(&[], |branch| &branch.faults));
         let mut origins = if branch.is_some() { vec![faults.clone()] } else { plans_like(episode, failed) };
-        let is_as_written = origins.iter().any(|own| as_timed(own) == as_timed(&failed.faults));
+        let had_all = pair(&failed.faults, failed.latency_ns).iter().all(|span| span.start.at_ns <= end_ns);
+        let is_as_written = had_all && origins.iter().any(|own| as_timed(own) == as_timed(&failed.faults));
         origins.retain(|own| !is_as_written && !own.is_empty());
         Self {
             fork_at_ns: episode.fork_at_ns.or(episode.after_setup.then_some(0)),
