@@ -627,6 +627,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [operator-cannot-fork-a-teams-cluster](operator-cannot-fork-a-teams-cluster.md) | The operator could not keep a fork of a team's cluster | mended |
 | [operators-batch-for-a-team-is-called-damaged](operators-batch-for-a-team-is-called-damaged.md) | The operator's batch for a team was called damaged | mended |
 | [operators-open-requests-stop-every-teams-runs](operators-open-requests-stop-every-teams-runs.md) | The operator's open requests stopped every team's runs | mended |
+| [optional-breaks-a-quoted-process-or-path](optional-breaks-a-quoted-process-or-path.md) | `optional` breaks a quoted process or path | open |
 | [orders-say-that-a-starting-cluster-has-ended](orders-say-that-a-starting-cluster-has-ended.md) | Orders said that a starting cluster had ended | mended |
 | [other-assert-of-an-edited-driver-is-not-new](other-assert-of-an-edited-driver-is-not-new.md) | Another bare assertion of an edited program is not new | open |
 | [other-assert-of-an-unchanged-driver-is-not-new](other-assert-of-an-unchanged-driver-is-not-new.md) | Another bare assertion of one file was not new | mended |
@@ -800,7 +801,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [removed-cluster-comes-back-from-a-backup-before-an-upgrade](removed-cluster-comes-back-from-a-backup-before-an-upgrade.md) | A removed cluster came back from a backup before an upgrade | mended |
 | [removed-cluster-comes-back-with-its-backups-mark](removed-cluster-comes-back-with-its-backups-mark.md) | A removed cluster came back with its backup's mark | mended |
 | [removed-parts-folder-comes-back](removed-parts-folder-comes-back.md) | A removed part's folder could come back | mended |
-| [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount is not made again | open |
+| [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount was not made again | mended |
 | [removed-trunk-boots-again-after-a-change-of-leader](removed-trunk-boots-again-after-a-change-of-leader.md) | A removed trunk booted again after a change of leader | mended |
 | [repeated-deletion-spoils-a-restore](repeated-deletion-spoils-a-restore.md) | A repeated deletion spoilt a restore | mended |
 | [repeated-deletion-takes-a-later-copys-results](repeated-deletion-takes-a-later-copys-results.md) | A repeated deletion took a later copy's results | mended |
@@ -883,7 +884,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
-| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never heals | mended |
+| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never heals | open |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
 | [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` ran a trunk's faults without their branch | mended |
@@ -894,7 +895,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-of-a-shrunk-written-fault-beside-a-drawn-one](retry-says-fixed-of-a-shrunk-written-fault-beside-a-drawn-one.md) | `retry` says `fixed` of a shrunk written fault beside a drawn one | mended |
 | [retry-says-fixed-of-half-a-fix-within-the-searchs-window](retry-says-fixed-of-half-a-fix-within-the-searchs-window.md) | `retry` said `fixed` of programs that it had seen fail | mended |
 | [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | mended |
+| [retry-says-fixed-though-a-later-written-fault-still-fails](retry-says-fixed-though-a-later-written-fault-still-fails.md) | `retry` said `fixed` though a later fault of the file still failed | mended |
 | [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
+| [retry-says-fixed-when-shrink-dropped-the-written-fault](retry-says-fixed-when-shrink-dropped-the-written-fault.md) | `retry` says `fixed` when `shrink` has dropped the file's own fault | open |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
@@ -1077,7 +1080,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [standby-from-a-restore-drill-halts-the-real-farm](standby-from-a-restore-drill-halts-the-real-farm.md) | A standby that came back from a restore drill halted the real farm | mended |
 | [standby-of-the-last-release-keeps-the-lead-and-serves-nothing](standby-of-the-last-release-keeps-the-lead-and-serves-nothing.md) | A standby of the last release kept the lead, and served nothing | mended |
 | [standing-still-for-memory-uses-up-real-limit](standing-still-for-memory-uses-up-real-limit.md) | Standing still for memory used up `real_limit` | mended |
-| [start-after-the-verdict-pays-a-members-debt](start-after-the-verdict-pays-a-members-debt.md) | A start after the verdict pays a member's debt | open |
+| [start-after-the-verdict-pays-a-members-debt](start-after-the-verdict-pays-a-members-debt.md) | A start after the verdict paid a member's debt | mended |
 | [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blamed its caller if the only host that fitted was drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [start-gives-up-at-a-restart-of-the-leader](start-gives-up-at-a-restart-of-the-leader.md) | `start` gives up at a restart of the leader | open |
@@ -1217,6 +1220,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wait-hangs-when-the-only-host-loses-power](wait-hangs-when-the-only-host-loses-power.md) | `wait` hung when the only host lost power | mended |
 | [waiting-batch-gives-no-reason](waiting-batch-gives-no-reason.md) | A batch that waited gave no reason | mended |
 | [waiting-resume-undoes-a-later-resume](waiting-resume-undoes-a-later-resume.md) | A waiting `resume` undid a later `resume` | mended |
+| [waiting-services-mount-point-shows-in-a-shared-volume](waiting-services-mount-point-shows-in-a-shared-volume.md) | A waiting service's mount point shows in a shared volume | open |
 | [waiting-unix-writer-gets-sigpipe](waiting-unix-writer-gets-sigpipe.md) | A writer that waited on a Unix stream got SIGPIPE | mended |
 | [warp-passes-flush-after-freeze](warp-passes-flush-after-freeze.md) | After a freeze, warps passed a flush that was in flight | mended |
 | [watcher-never-hears-of-unmount](watcher-never-hears-of-unmount.md) | inotify said nothing at an unmount | mended |
