@@ -564,16 +564,6 @@ fn a_standing_fault_excuses_only_a_slow_loop_that_ends_with_it() {
 }
 
 #[test]
-fn a_boot_makes_a_removed_part_of_a_private_volume_again() {
-    let db = setting_up(
-        "touch /logs/x; rm -r /data/logs; sync; sleep 1d",
-        json!({"volumes": ["./d:/data", "./d/logs:/logs"]}),
-    );
-    let scratch = project(json!({"db": db, "w": service("sleep 1d", json!({}))}), &[]);
-    scratch.write("d/logs/old", "").ends(&after_5s("restart = 'db'"), "pass", "");
-}
-
-#[test]
 fn no_start_after_the_verdict_counts() {
     let app = service("mkdir /once && exit 1; sleep 1d", json!({"restart": "on-failure"}));
     let late = service("sleep 1d", json!({"post_start": [{"command": ["sleep", "30"]}]}));

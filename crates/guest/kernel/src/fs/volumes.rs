@@ -199,13 +199,6 @@ fn is_replaced(wanted: &service::Mount, old: &Mount) -> Result<bool> {
 
 fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
     let bits = MS_NOATIME | if wanted.read_only || !machine::is_on() && !is_own(wanted) { MS_RDONLY } else { 0 };
-    if let Some(folder) = wanted.folder.as_ref().filter(|_| is_own(wanted) && machine::is_on())
-        && matches!(source(wanted), Some(Err(Errno::ENOENT)))
-    {
-        // Docker makes a part again that a program has removed.
-        let store = root().with(STORE.borrow().clone().ok_or(Errno::ENOENT)?);
-        make(&store, &format!("{folder}/{}", wanted.subpath).as_bytes()[1..], S_IFDIR | 0o755, 0)?;
-    }
     let mount = source(wanted).map_or_else(|| tmpfs(wanted, bits), |source| Ok(Mount::part(source?, bits)))?;
     let mode = if mount.root.inode().is_directory() { S_IFDIR | 0o755 } else { S_IFREG | 0o644 };
     let kept = KEPT_FILES.map(|path| Some((path, find_as_kernel(path.as_bytes()).ok()?)));
