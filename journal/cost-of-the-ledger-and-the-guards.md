@@ -160,3 +160,7 @@ A copy of the member with 1 GB took 3.2 MiB, beside its source's 960, in every r
 The first fork of the member with 1 GB is 7% slower, at 67 ms, which is just outside the old range.
 
 **We claim no gain from the ratios under 1.** The parts run side by side, and the machine was 37 to 40% busy in the old turns, but 24 to 25% in the new. That probably favours the new commit, by an amount that we did not measure, and could hide a small loss.
+
+## After those runs
+
+fd03e50d makes free computing slower, [in one small case over twenty times](bugs/free-computing-counts-no-load-from-a-small-mapping.md). No figure above includes it.

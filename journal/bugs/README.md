@@ -81,6 +81,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cached-read-from-the-middle-still-makes-a-stall-incomplete](cached-read-from-the-middle-still-makes-a-stall-incomplete.md) | A cached read from the middle still makes a stall `incomplete` | open |
 | [cached-read-of-a-shared-config-makes-a-stall-incomplete](cached-read-of-a-shared-config-makes-a-stall-incomplete.md) | A cached read of a shared file made a stall `incomplete` | mended |
 | [callers-fault-just-after-the-last-exit-spoils-the-pass](callers-fault-just-after-the-last-exit-spoils-the-pass.md) | A caller's fault just after the last exit spoiled the pass | mended |
+| [callers-fork-stands-still-behind-any-branch](callers-fork-stands-still-behind-any-branch.md) | A caller's fork stands still behind any branch | open |
 | [callers-spread-cluster-stops-every-batch](callers-spread-cluster-stops-every-batch.md) | One spread cluster from `start` kept every batch waiting | mended |
 | [cancel-before-late-mount-loses-verdicts](cancel-before-late-mount-loses-verdicts.md) | A cancel before a late mount lost every confirmed verdict of the batch | mended |
 | [cancelled-episode-on-a-lost-host-has-no-verdict](cancelled-episode-on-a-lost-host-has-no-verdict.md) | A cancelled episode whose host was lost got no verdict | mended |
@@ -178,6 +179,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cut-off-leader-is-never-replaced-on-a-distant-store](cut-off-leader-is-never-replaced-on-a-distant-store.md) | A leader that was cut off was never replaced on a distant store | mended |
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | mended |
 | [cut-off-leader-with-a-local-agent-loses-every-other-host](cut-off-leader-with-a-local-agent-loses-every-other-host.md) | A leader that was cut off with an agent of its own lost every other host | mended |
+| [cut-off-leader-with-an-agent-in-a-container-loses-every-other-host](cut-off-leader-with-an-agent-in-a-container-loses-every-other-host.md) | A cut-off leader with an agent in a container loses every other host | open |
 | [dead-exec-caller-holds-cluster-for-ever](dead-exec-caller-holds-cluster-for-ever.md) | A dead caller with unread input held its cluster for ever | mended |
 | [dead-python-keeps-its-tied-batch-and-its-hold](dead-python-keeps-its-tied-batch-and-its-hold.md) | A dead Python kept its tied batch and its hold | mended |
 | [deadlock-on-a-shared-volume-hangs](deadlock-on-a-shared-volume-hangs.md) | A deadlock on a shared volume hung | mended |
@@ -356,6 +358,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file were in no figure | mended |
 | [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
 | [free-computing-misses-a-grown-mapping](free-computing-misses-a-grown-mapping.md) | With free computing, loads from a grown mapping were in no figure | mended |
+| [free-computing-reads-a-locked-page-from-the-disk](free-computing-reads-a-locked-page-from-the-disk.md) | With free computing, a locked page is read from the disk | open |
 | [free-computing-shows-a-stale-resident-size](free-computing-shows-a-stale-resident-size.md) | With free computing, a resident size was stale | mended |
 | [free-kubeadm-boots-differ](free-kubeadm-boots-differ.md) | With free computing, one seed gave each kubeadm boot another digest | mended |
 | [free-wait-that-counts-its-rounds-differs](free-wait-that-counts-its-rounds-differs.md) | With free computing, a wait that counts its rounds gives another digest each time | open |
@@ -511,6 +514,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [leader-change-kills-a-fork-of-a-moved-cluster](leader-change-kills-a-fork-of-a-moved-cluster.md) | A change of leader killed a fork of a moved cluster | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
+| [leader-that-begins-in-a-cut-is-never-replaced](leader-that-begins-in-a-cut-is-never-replaced.md) | A leader that begins in a cut is never replaced | open |
 | [leader-whose-own-disk-stalls-keeps-its-agents](leader-whose-own-disk-stalls-keeps-its-agents.md) | A leader whose own disk stalled kept its agents | mended |
 | [lease-stops-in-a-suspend](lease-stops-in-a-suspend.md) | The leader's lease stood still in a suspend | mended |
 | [lent-file-has-two-links-and-another-device](lent-file-has-two-links-and-another-device.md) | A lent file had two links and another device | mended |
@@ -609,6 +613,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
 | [on-failure-count-outlasts-a-boot](on-failure-count-outlasts-a-boot.md) | The count of `on-failure:N` outlasted a boot | mended |
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
+| [one-error-long-after-an-outage-is-a-crash-loop](one-error-long-after-an-outage-is-a-crash-loop.md) | One error long after an outage is a crash loop | open |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
 | [one-flipped-bit-in-the-snapshot-loses-the-farm](one-flipped-bit-in-the-snapshot-loses-the-farm.md) | One flipped bit in the snapshot lost the farm | mended |
 | [one-hang-is-fifty-findings](one-hang-is-fifty-findings.md) | One hang was fifty findings | mended |
@@ -650,6 +655,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
 | [own-exit-soon-after-a-term-is-excused](own-exit-soon-after-a-term-is-excused.md) | A command's own exit soon after a `TERM` is excused | open |
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
+| [owners-leases-stand-still-on-a-healthy-local-agent](owners-leases-stand-still-on-a-healthy-local-agent.md) | Owners' leases stand still on a healthy local agent | open |
 | [package-upgrade-leaves-controllers-down](package-upgrade-leaves-controllers-down.md) | Upgrading the package left the other controllers down | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [page-search-misses-text-in-a-long-line](page-search-misses-text-in-a-long-line.md) | The page's search missed text in a long line | mended |
@@ -709,6 +715,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
 | [pytest-fails-a-test-that-ends-before-a-planned-fault-acts](pytest-fails-a-test-that-ends-before-a-planned-fault-acts.md) | pytest failed a test that ended before its file's fault had acted | mended |
 | [pytest-fails-sound-tests-for-their-copies](pytest-fails-sound-tests-for-their-copies.md) | pytest failed sound tests for their copies | mended |
+| [pytest-gives-up-on-a-slow-client-that-has-recovered](pytest-gives-up-on-a-slow-client-that-has-recovered.md) | pytest gives up on a slow client that has recovered | open |
 | [pytest-is-silent-about-an-incomplete-fork](pytest-is-silent-about-an-incomplete-fork.md) | pytest was silent about a fork that ended as `incomplete` | mended |
 | [pytest-marks-with-unlike-vars-share-a-boot](pytest-marks-with-unlike-vars-share-a-boot.md) | pytest marks whose variables were `1`, `1.0` and `True` shared a boot | mended |
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
@@ -801,7 +808,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [removed-cluster-comes-back-from-a-backup-before-an-upgrade](removed-cluster-comes-back-from-a-backup-before-an-upgrade.md) | A removed cluster came back from a backup before an upgrade | mended |
 | [removed-cluster-comes-back-with-its-backups-mark](removed-cluster-comes-back-with-its-backups-mark.md) | A removed cluster came back with its backup's mark | mended |
 | [removed-parts-folder-comes-back](removed-parts-folder-comes-back.md) | A removed part's folder could come back | mended |
-| [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount was not made again | mended |
+| [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount is not made again | open |
 | [removed-trunk-boots-again-after-a-change-of-leader](removed-trunk-boots-again-after-a-change-of-leader.md) | A removed trunk booted again after a change of leader | mended |
 | [repeated-deletion-spoils-a-restore](repeated-deletion-spoils-a-restore.md) | A repeated deletion spoilt a restore | mended |
 | [repeated-deletion-takes-a-later-copys-results](repeated-deletion-takes-a-later-copys-results.md) | A repeated deletion took a later copy's results | mended |
@@ -883,7 +890,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-makes-one-power-loss-a-rolling-restart](retry-makes-one-power-loss-a-rolling-restart.md) | `retry` made one power loss a rolling restart | mended |
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
+| [retry-never-undoes-a-trunks-later-fault](retry-never-undoes-a-trunks-later-fault.md) | `retry` never undoes a trunk's later fault | open |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
+| [retry-of-a-drawn-fault-skips-the-files-later-ones](retry-of-a-drawn-fault-skips-the-files-later-ones.md) | `retry` of a drawn fault skips the file's later ones | open |
 | [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never heals | open |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
@@ -1084,6 +1093,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blamed its caller if the only host that fitted was drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [start-gives-up-at-a-restart-of-the-leader](start-gives-up-at-a-restart-of-the-leader.md) | `start` gives up at a restart of the leader | open |
+| [start-hangs-on-a-dead-host-beside-an-idle-local-agent](start-hangs-on-a-dead-host-beside-an-idle-local-agent.md) | `start` hangs on a dead host beside an idle local agent | open |
 | [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | mended |
 | [started-cluster-passes-though-a-freeze-kept-a-member-from-running](started-cluster-passes-though-a-freeze-kept-a-member-from-running.md) | A started cluster passed though a freeze had kept a member from running | mended |
 | [starting-anew-before-a-restore-brings-a-revoked-token-back](starting-anew-before-a-restore-brings-a-revoked-token-back.md) | Starting anew before a restore brought a revoked token back | mended |
@@ -1129,6 +1139,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [task-folders-link-count-crashes-chromium](task-folders-link-count-crashes-chromium.md) | The link count of `/proc/PID/task` did not count threads | mended |
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
 | [teams-tokens-get-small-wrong-answers](teams-tokens-get-small-wrong-answers.md) | Teams' tokens got three small wrong answers | mended |
+| [teardown-inside-a-hold-is-judged-despite-remove](teardown-inside-a-hold-is-judged-despite-remove.md) | A teardown inside a hold is judged despite remove() | open |
 | [template-beside-a-verdict-service-never-runs](template-beside-a-verdict-service-never-runs.md) | A template beside a verdict service never ran | mended |
 | [template-one-folder-too-deep-passes](template-one-folder-too-deep-passes.md) | A template that lay one folder too deep passed | mended |
 | [temporary-farm-fills-its-disk-with-collected-results](temporary-farm-fills-its-disk-with-collected-results.md) | A temporary farm kept what its caller had, and then waited for disk | mended |
