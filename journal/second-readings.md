@@ -227,3 +227,15 @@ It ran the scripts that were deleted or narrowed, as they were before that, on a
 | f3365e73, d8bae3a2, 2d61dc78 | A script's path, and the words of two known issues. **As strict.** |
 
 6ba6b4af is the reader's own, and nobody else has read it. A new script had found the project's Python only if that was on `PATH`, which in CI it is not. It checks the same.
+
+## 6ba6b4af, and from 1da61745 to 2c0d4ba3
+
+The reader was another model, which wrote none of these. It built and ran nothing.
+
+| commit | test | ruling |
+|---|---|---|
+| 6ba6b4af | `python-hold-says-lost-when-the-leader-restarts.sh` | Only its choice of Python changes, to the project's `.venv`, as in other scripts. Its steps and exit codes are the same. **As strict.** |
+| 5eb6ce49 | `a_failure_before_the_fork_is_retried_with_its_branchs_faults` | Mixed. It went with the fix that it tested, which by a tester's report let `retry` say `fixed` wrongly. Its case is an open bug again, whose script is back as it was before a0663c46. That script asks only that a sound fix pass, where the test also required that too weak a one fail. The other test of a0663c46 stays. **Stands, looser by that bug.** |
+| 2f4c8efe | `a_boot_makes_a_removed_part_of_a_private_volume_again` | Mixed. It went with the fix that it tested, which by a tester's report gave a false pass. Its case is an open bug again, and both its script and `volumes.rs` are as they were before d6520733. The commit adds no test of that false pass. **Stands, looser by that bug.** |
+
+No other commit there changes or removes a line of a test or a reproducer. 8a673679 only adds a test, and 56d6d3a4 adds scripts and names a new helper in their README.
