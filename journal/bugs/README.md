@@ -823,7 +823,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-of-a-busy-loop-often-differs](replay-of-a-busy-loop-often-differs.md) | About one replay in ten of a plain C loop gave up before its place | mended |
 | [replay-of-a-loop-that-writes-much-is-nine-times-slower](replay-of-a-loop-that-writes-much-is-nine-times-slower.md) | A loop that wrote over 32 MiB replayed nine times slower | mended |
 | [replay-of-a-passing-sweep-exits-1](replay-of-a-passing-sweep-exits-1.md) | The replay of a sweep that passed exited with 1 | mended |
-| [replay-of-an-episode-removed-as-it-starts-differs](replay-of-an-episode-removed-as-it-starts-differs.md) | The replay of an episode that was removed as it started differed | mended |
+| [replay-of-an-episode-removed-as-it-starts-differs](replay-of-an-episode-removed-as-it-starts-differs.md) | The replay of an episode that was removed as it started differs | open |
 | [replay-of-another-version-waits-for-a-drained-host](replay-of-another-version-waits-for-a-drained-host.md) | A replay of another version waited for a drained host | mended |
 | [replay-of-code-across-a-page-end-takes-minutes](replay-of-code-across-a-page-end-takes-minutes.md) | A replay of code across a page's end took minutes | mended |
 | [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | mended |

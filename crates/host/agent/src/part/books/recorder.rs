@@ -391,10 +391,6 @@ impl Recorder {
     /// Comes last, once the members have had their last words.
     pub fn finish(&mut self, world: &World, folder: &Path, now_ns: u64, ending: &Ending) -> Flow {
         self.check_none_missing(world, NEVER)?;
-        // A replay's first stop comes after that time.
-        if now_ns == 0 && ending.outcome == Outcome::Incomplete {
-            self.bar(0, "it was ended before it began".to_owned());
-        }
         let Ending { outcome, cause, reason, culprit } = ending.clone();
         Ok(self.save(world, folder, now_ns, Some(Verdict { outcome, cause, reason, culprit }))?)
     }
