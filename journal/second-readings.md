@@ -239,3 +239,11 @@ The reader was another model, which wrote none of these. It built and ran nothin
 | 2f4c8efe | `a_boot_makes_a_removed_part_of_a_private_volume_again` | Mixed. It went with the fix that it tested, which by a tester's report gave a false pass. Its case is an open bug again, and both its script and `volumes.rs` are as they were before d6520733. The commit adds no test of that false pass. **Stands, looser by that bug.** |
 
 No other commit there changes or removes a line of a test or a reproducer. 8a673679 only adds a test, and 56d6d3a4 adds scripts and names a new helper in their README.
+
+## 004206e1
+
+The reader was another model, which did not write it. It built and ran nothing.
+
+| commit | test | ruling |
+|---|---|---|
+| 004206e1 | `replay-of-an-episode-removed-as-it-starts-differs.sh` | Mixed. It undoes the fix of a4f16929, which by the bug's journal entry broke `runs_are_replayable`, and moves that fix's script from `mended` to `open`. The script's steps and exit codes are the same. But it had to pass, and now, with its new `Needs luck` line, it may pass or show the bug. The line fits, since the script races `rm` against the boot. The README lists the bug, and no outside check changes. **Stands, looser by that bug.** |
