@@ -56,7 +56,12 @@ fn a_failed_cluster_serves_the_warps_that_only_a_later_survivor_had() {
     // A status brings every host up to date.
     let [idle, ticker] = ["idle", "ticker"].map(|member| status["members"][member]["host"].as_str().unwrap());
     eventually("the idle host lags", || {
-        (nodes.logged_warps(ticker, &id) > nodes.logged_warps(idle, &id)).then_some(())
+        // A log can take longer to read than a host lags, so the two stand still meanwhile.
+        let both = || agents.iter().filter(|(name, _)| [idle, ticker].contains(name)).map(|(_, agent)| agent);
+        both().for_each(|agent| agent.signal(Signal::STOP));
+        let lags = nodes.logged_warps(ticker, &id) > nodes.logged_warps(idle, &id);
+        both().for_each(|agent| agent.signal(Signal::CONT));
+        lags.then_some(())
     });
     kill(&mut agents.iter_mut().find(|(name, _)| status["members"]["victim"]["host"] == *name).unwrap().1);
     nodes.lockstep(&["wait", &id]).exits(3);
