@@ -247,3 +247,11 @@ The reader was another model, which did not write it. It built and ran nothing.
 | commit | test | ruling |
 |---|---|---|
 | 004206e1 | `replay-of-an-episode-removed-as-it-starts-differs.sh` | Mixed. It undoes the fix of a4f16929, which by the bug's journal entry broke `runs_are_replayable`, and moves that fix's script from `mended` to `open`. The script's steps and exit codes are the same. But it had to pass, and now, with its new `Needs luck` line, it may pass or show the bug. The line fits, since the script races `rm` against the boot. The README lists the bug, and no outside check changes. **Stands, looser by that bug.** |
+
+## 43c46d0a
+
+The reader was another model, which did not write it. It built and ran nothing.
+
+| commit | test | ruling |
+|---|---|---|
+| 43c46d0a | `a_failed_cluster_serves_the_warps_that_only_a_later_survivor_had` | Only the wait for a lag changes. By the message, it read the leading host's log first, and the other had often caught up by its own reading, so 7 crowded runs of 70 never saw a lag. With both agents stopped for the readings, 132 of 132 did. The comparison, the kill, exit code 3 and the last assertion are the same. The wait now accepts a lag too short to outlast a reading, and, as before, nothing ensures that the lag lasts until the kill. **Stands, as strict in what it asserts, with a set-up that is easier to meet.** |
