@@ -90,6 +90,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cancelled-trunk-is-not-counted-as-running](cancelled-trunk-is-not-counted-as-running.md) | A cancelled batch got one more verdict than it had episodes running | mended |
 | [capped-teams-paused-trunks-starve-other-teams](capped-teams-paused-trunks-starve-other-teams.md) | A capped team's paused trunks starved other teams | mended |
 | [captures-differ-between-equal-runs](captures-differ-between-equal-runs.md) | Captures of equal runs differed in order | mended |
+| [cgroup-blames-the-next-caller-for-a-calls-pages](cgroup-blames-the-next-caller-for-a-calls-pages.md) | A cgroup blamed whoever called next for the pages that a call took | mended |
 | [cgroup-kills-for-pages-only-read](cgroup-kills-for-pages-only-read.md) | A control group killed for pages that were only read | mended |
 | [cgroup-misses-pages-copied-after-fork](cgroup-misses-pages-copied-after-fork.md) | A control group missed pages that were copied after a fork | mended |
 | [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |

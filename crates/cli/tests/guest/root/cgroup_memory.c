@@ -169,6 +169,27 @@ static void but_not_if_it_grows_past_the_limit_itself(void) {
     EQ(wait_status(CHILD_IN("beside", take_too_much_beside_a_pool())), SIGKILL);
 }
 
+static void take_too_much_beside_a_busy_pool(void) {
+    char *pool = OK(mmap(NULL, 24 * MIB, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    CHILD(memset(pool, 1, 24 * MIB); OK(write(ready[1], "", 1)); for (;;) sched_yield());
+    EQ(read(ready[0], &(char){0}, 1), 1);
+    mmap(NULL, 16 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0), sched_yield();
+}
+
+static void poll_a_worker_that_overfills_a_pool(void) {
+    char *pool = OK(mmap(NULL, 48 * MIB, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    pid_t worker = CHILD(fill(1, MAP_PRIVATE); read(OK(open("/dev/zero", O_RDONLY)), pool, 48 * MIB), sched_yield());
+    int status;
+    while (!OK(waitpid(worker, &status, WNOHANG))) sched_yield();
+    EQ(status, SIGKILL);
+}
+
+static void whoever_makes_the_next_call(void) {
+    make("busy", "32M"), make("polled", "32M");
+    EQ(wait_status(CHILD_IN("busy", take_too_much_beside_a_busy_pool())), SIGKILL);
+    EQ(wait_status(CHILD_IN("polled", poll_a_worker_that_overfills_a_pool())), 0);
+}
+
 static void adjustments(void) {
     const char *path = "/proc/self/oom_score_adj";
     EQ(write(OK(open(path, O_WRONLY)), "-5", 3), 3);
@@ -232,6 +253,7 @@ int main(void) {
     RUN(a_memory_file_counts_for_the_one_that_fills_it);
     RUN_APART(one_that_only_maps_shared_memory_outlives_the_one_that_fills_it);
     RUN(but_not_if_it_grows_past_the_limit_itself);
+    RUN(whoever_makes_the_next_call);
     RUN_APART(adjustments);
     RUN(growth_past_high_is_slow);
     RUN(pages_that_are_only_read_cost_nothing);

@@ -1,8 +1,8 @@
 //! How much memory a group uses, and what happens when that is too much.
 //!
 //! Programs take pages without the kernel's knowledge, so the rule is that a limit is judged each time that a thread
-//! under it enters the kernel. Measuring takes host calls, and is left out while too little real time has passed for
-//! the limit to have been reached. That saves work, and never changes where a kill falls.
+//! under it enters the kernel or ends a call. Measuring takes host calls, and is left out while too little real time has passed
+//! for the limit to have been reached. That saves work, and never changes where a kill falls.
 //! A replay measures nothing: the recording has each kill and each delay.
 
 use super::{Cgroup, Controllers};
@@ -59,6 +59,7 @@ pub(super) enum Occasion {
     Burst,
     Setting,
     Growth,
+    Return,
 }
 
 #[derive(Default)]
@@ -231,7 +232,7 @@ impl Cgroup {
                 self.memory.settings().max.unwrap_or(0) >> 20,
             ));
             self.kill_for_memory(&victim);
-            // The limit held when another thread last entered the kernel, so only this one has grown past it.
+            // The limit held when another thread last ran, so only this one has grown past it.
             if !matches!(occasion, Occasion::Setting) && Rc::ptr_eq(&victim, &thread.process) {
                 self.excuse_overshoot(&victim, u64::MAX);
             }

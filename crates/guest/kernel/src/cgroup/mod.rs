@@ -131,9 +131,22 @@ pub fn is_divided() -> bool {
 /// Holds the running thread to its groups' limits on memory, as it enters the kernel. It may be delayed, or killed.
 #[inline]
 pub fn enforce(thread: &Thread) {
-    if thread.task.cgroup.borrow().as_ref().is_some_and(|group| group.bounds.borrow().limits_memory.is_some()) {
+    if has_memory_limit(thread) {
         memory::enforce(thread, memory::Occasion::Entry);
     }
+}
+
+/// The same after a call, before another thread can run and be blamed for the pages that the call took.
+#[inline]
+pub fn enforce_after_call(thread: &Thread) {
+    if has_memory_limit(thread) && !thread.is_ending() {
+        memory::enforce(thread, memory::Occasion::Return);
+    }
+}
+
+#[inline]
+fn has_memory_limit(thread: &Thread) -> bool {
+    thread.task.cgroup.borrow().as_ref().is_some_and(|group| group.bounds.borrow().limits_memory.is_some())
 }
 
 /// The same for a thread in a long burst, which cannot be delayed.

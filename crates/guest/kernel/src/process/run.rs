@@ -64,6 +64,7 @@ pub(super) fn run(thread: &Thread) {
                 };
                 thread.context.borrow_mut().registers().rax = value;
                 cgroup::memory::measure_shrunk_groups();
+                cgroup::enforce_after_call(thread);
             }
             Event::Fault(fault) => signal::raise_fault(thread, fault),
             Event::Interrupted | Event::Reading => {}
