@@ -340,7 +340,10 @@ static void both_families_on_one_socket(void) {
     connected(SOCK_STREAM, address_of("127.0.0.1", port));
     CHECK(same(name_of(OK(accept(listener, NULL, NULL))), address_of("::ffff:127.0.0.1", port)));
 
-    int v4 = bound(SOCK_STREAM, address_of("0.0.0.0", 0)), v6 = OK(socket(AF_INET6, SOCK_STREAM, 0));
+    // A port that is drawn for one family may be in use in the other.
+    int both = bound(SOCK_STREAM, address_of("::", 0)), free_port = port_of(both);
+    close(both);
+    int v4 = bound(SOCK_STREAM, address_of("0.0.0.0", free_port)), v6 = OK(socket(AF_INET6, SOCK_STREAM, 0));
     OK(set_option(v6, SOL_IPV6, IPV6_V6ONLY, 1));
     OK(bind_to(v6, address_of("::", port_of(v4))));
     OK(listen(v6, 1));
