@@ -16,7 +16,7 @@ callers' clusters are spared there, and batches' episodes run again after 10 s. 
 
 **Cost.** If all of several other machines lose power at once, `wait` hears of it after ten minutes, though a local agent lives. After a takeover the old leader's agent is the one that is lost.
 
-**What is left.** A cut between one local agent and one other host is a cut of that host, which is lost. So are the hosts of a leader whose local agent has an address of its own, as in a container. A controller that begins to lead while it is cut off keeps callers' clusters, but is not replaced.
+**What is left.** A cut between one local agent and one other host is a cut of that host, which is lost. An agent [in a container](cut-off-leader-with-an-agent-in-a-container-loses-every-other-host.md) needed a second fix. A controller that begins to lead while it is cut off keeps callers' clusters, but is not replaced.
 
 **What failed, or was rejected.** Leaving local agents out of the count for a takeover: two machines that each have a controller and an agent would take the lead from each other
 for as long as the cut lasted. Sparing clusters whenever most hosts fall silent: a real loss of two hosts in three would take ten minutes to show.

@@ -13,7 +13,11 @@ use crate::{
 use bytes::Bytes;
 use lockstep_episode::{Branch, Episode, FaultLine, PrefixKey, SharedPoint};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr, UdpSocket},
+    time::Duration,
+};
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
 pub const VERSION: u32 = 9;
@@ -27,6 +31,13 @@ pub const LEAST_DISK_BYTES: u64 = 32 << 20;
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence an agent tries another controller, and a controller gives the agent no more work.
 pub const SILENCE: Duration = Duration::from_secs(3);
+
+/// This machine's address on the way to another. It asks the routing table, and sends nothing.
+pub fn address_towards(peer: SocketAddr) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+    socket.connect(peer)?;
+    Ok(socket.local_addr()?.ip())
+}
 
 /// The frame with which a leader asks at an agent's own address whether it lives. Only this life of it sends that back.
 pub fn knock(incarnation: u64) -> Vec<u8> {

@@ -7,8 +7,8 @@
 //! A caller may be on the leader's side of a cut, and several hosts seldom stop at once. So if they fall silent together,
 //! callers' clusters are spared whoever is heard: those cannot run again, and no host is left to take their place.
 //!
-//! Agents on its own machine show nothing of the network. If it hears only those it spares callers' clusters too, and
-//! offers its place if it has lost touch with more hosts than that.
+//! Agents on its own machine show nothing of a network, nor do those on another, such as its containers' bridge. If it
+//! hears only those it spares callers' clusters too, and offers its place if it has lost touch with more hosts than that.
 
 use super::{
     leader::Leader,
@@ -74,10 +74,11 @@ impl Farm {
         count(|host| host.has_joined && host.is_missed()) > count(Host::is_heard)
     }
 
-    /// How many hosts on other machines are missed, unless one of those machines is reached.
+    /// How many hosts on other machines are missed, on networks where no such machine is reached.
     fn missed_elsewhere(&self) -> usize {
         let others = || self.hosts.values().filter(|host| !host.is_local);
-        if others().any(Host::is_reached) { 0 } else { others().filter(|host| host.is_missed()).count() }
+        let working: HashSet<_> = others().filter(|host| host.is_reached()).map(|host| host.route).collect();
+        others().filter(|host| host.is_missed() && !working.contains(&host.route)).count()
     }
 }
 
@@ -169,6 +170,10 @@ impl Leader {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::farm::{
+        hosts::fake::FakeAgent,
+        state::{HostRecord, Link},
+    };
 
     /// The seconds in which the leader seems cut off, if all hosts are silent from 10 s on and a request comes at this one.
     fn cut_seconds(request_s: u64) -> Vec<u64> {
@@ -177,6 +182,22 @@ mod tests {
         (0..1000)
             .filter(|now_s| cut.is_on(at(*now_s), *now_s >= 10, (*now_s >= request_s).then(|| at(request_s))))
             .collect()
+    }
+
+    #[test]
+    fn a_host_that_is_heard_shows_only_that_its_own_network_works() {
+        let missed_beside = |network: u8| {
+            let mut farm = Farm::default();
+            for (name, network) in [("a", 0), ("b", 0), ("heard", network)] {
+                let (agent, drain) = (FakeAgent::describe(name), <_>::default());
+                let host = Host::new(HostRecord { agent, draining: false, drain, lost_at_s: None, given_up: false });
+                let link = Some(Link::new(name.to_owned(), <_>::default()).0);
+                let (route, silence) = (Some([10, network, 0, 1].into()), SILENCE * u32::from(name != "heard"));
+                farm.hosts.insert_in_order(name.to_owned(), Host { is_local: false, route, link, silence, ..host });
+            }
+            farm.missed_elsewhere()
+        };
+        assert_eq!([0, 1].map(missed_beside), [0, 2]);
     }
 
     #[test]

@@ -36,7 +36,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 pub const BATCH: &str = "batch";
-const HOST: &str = "host";
+pub const HOST: &str = "host";
 const BRANCHES: &str = "fork_at = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['true']\n\
                         [[branch]]\nname = 'x'\n[[branch]]\nname = 'y'\n[[branch]]\nname = 'z'";
 

@@ -1,10 +1,10 @@
 //! The address at which other agents reach this one.
 
-use lockstep_api::{Client, ErrorKind, Result};
+use lockstep_api::{Client, ErrorKind, Result, link::address_towards};
 use nix::{ifaddrs::getifaddrs, net::if_::InterfaceFlags};
 use std::{
     fs, io,
-    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
+    net::{IpAddr, Ipv4Addr},
 };
 
 /// This machine's address on the way to the first controller that has a route. A dead one may have lost its name too.
@@ -26,10 +26,9 @@ pub fn address_for(listening: IpAddr, client: &Client) -> Result<IpAddr> {
 fn own_address_among(client: &Client, is_usable: fn(&IpAddr) -> bool) -> Result<IpAddr> {
     let (mut loopback, mut failure) = (None, String::new());
     for server in client.servers() {
-        match server
-            .socket_addrs(|| None)
-            .and_then(|all| address_towards(all.into_iter().find(|it| is_usable(&it.ip()))))
-        {
+        match server.socket_addrs(|| None).and_then(|all| {
+            address_towards(all.into_iter().find(|it| is_usable(&it.ip())).ok_or(io::ErrorKind::NotFound)?)
+        }) {
             // Only a controller that other machines can reach speaks TLS, and their agents must reach this one too.
             Ok(address) if address.is_loopback() && server.scheme() == "https" => loopback = Some(address),
             Ok(address) => return Ok(address),
@@ -37,14 +36,6 @@ fn own_address_among(client: &Client, is_usable: fn(&IpAddr) -> bool) -> Result<
         }
     }
     loopback.map(|own| outward_address(is_usable).unwrap_or(own)).ok_or_else(|| ErrorKind::Unavailable.because(failure))
-}
-
-/// Asks the routing table, and sends nothing.
-fn address_towards(controller: Option<SocketAddr>) -> io::Result<IpAddr> {
-    let controller = controller.ok_or(io::ErrorKind::NotFound)?;
-    let socket = UdpSocket::bind(if controller.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
-    socket.connect(controller)?;
-    Ok(socket.local_addr()?.ip())
 }
 
 /// An address of the interface that has the default route, or else of the first that is connected.

@@ -6,7 +6,7 @@ use crate::{
     farm::{
         batches::Batches,
         leader::Leader,
-        state::{Farm, OWNER_FOLDER, owner_key},
+        state::{Farm, Host, OWNER_FOLDER, owner_key},
     },
     principal::Principal,
     store::Write,
@@ -26,6 +26,23 @@ impl Farm {
     /// Gives the write that keeps a cluster's owner once it has ended.
     pub(super) fn save_owner(&self, id: ClusterId) -> Option<Write> {
         self.leases.get(&id).map(|lease| Write::put(owner_key(id), &lease.owner))
+    }
+
+    /// Gives the clusters whose leases run out in this tick. A cut stops those that it may part from owner or host.
+    fn age_owners(&mut self) -> Vec<ClusterId> {
+        self.owned_on_this_side.retain(|_| self.hears_only_its_own);
+        let is_on_this_side = |id| {
+            let mut parts = self.clusters.get(id).into_iter().flat_map(|cluster| &cluster.parts);
+            self.owned_on_this_side.contains(id) && parts.all(|it| self.hosts.get(&it.host).is_some_and(Host::is_heard))
+        };
+        let mut expired = Vec::new();
+        for (id, lease) in &mut self.leases {
+            if (!self.spares_callers || is_on_this_side(id)) && lease.runs_out_in(TICK) {
+                tracing::info!(cluster = %id, owner = lease.owner.name, "removed, since its owner's lease ran out");
+                expired.push(*id);
+            }
+        }
+        expired
     }
 }
 
@@ -54,7 +71,7 @@ impl Leader {
         let is_its = |id, owner: &str| owner == elsewhere || owner == name && farm.team_of(id).as_ref() == Some(team);
         let its = farm.leases.iter().filter(|(id, lease)| is_its(**id, &lease.owner.name));
         for id in Vec::from_iter(its.map(|(id, _)| *id)) {
-            farm.leases.entry(id).and_modify(|lease| lease.unrenewed = Duration::ZERO);
+            farm.renew_lease(id);
             drop(self.onlookers.enter(Some(id)));
         }
     }
@@ -114,18 +131,48 @@ impl Leader {
     pub(in crate::farm) async fn keep_watching_owners(self: &Arc<Self>) -> Infallible {
         loop {
             let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.may_blame()) else { continue };
-            let (farm, mut expired) = (&mut *self.farm(), Vec::new());
-            for (id, lease) in &mut farm.leases {
-                if !farm.spares_callers && lease.runs_out_in(TICK) {
-                    tracing::info!(cluster = %id, owner = lease.owner.name, "removed, since its owner's lease ran out");
-                    expired.push(*id);
-                }
-            }
+            let farm = &mut *self.farm();
+            let mut expired = farm.age_owners();
             farm.unclaimed.values_mut().flatten().for_each(|waited| *waited += TICK);
             expired
                 .extend(farm.unclaimed.iter().filter(|(_, waited)| **waited > Some(CLAIM_PATIENCE)).map(|(id, _)| *id));
             expired.into_iter().for_each(|id| self.discard(farm, id, Vec::new()));
             Batches::of(self).age_leases(farm, TICK);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::farm::{
+        hosts::fake::FakeAgent,
+        tests::{HOST, Stores, add_callers},
+    };
+
+    #[tokio::test]
+    async fn in_a_cut_a_lease_runs_only_if_its_owner_and_its_host_are_heard_in_that_cut() {
+        let work = async |leader: &Arc<Leader>| {
+            let _agent = FakeAgent::join(leader, HOST);
+            let id = add_callers(leader).await;
+            let farm = &mut *leader.farm();
+            let runs_out = |farm: &mut Farm| (0..10).any(|_| farm.age_owners() == [id]);
+            farm.lease(id, Some(Owner { name: "owner".to_owned(), lease_ms: 1000 }));
+            (farm.spares_callers, farm.hears_only_its_own) = (true, true);
+            assert!(!runs_out(farm));
+            farm.renew_lease(id);
+            assert!(runs_out(farm));
+
+            // The next cut follows at once.
+            farm.hears_only_its_own = false;
+            assert!(!runs_out(farm));
+            farm.hears_only_its_own = true;
+            assert!(!runs_out(farm));
+
+            farm.renew_lease(id);
+            farm.hosts.iter_mut().for_each(|(_, host)| host.unlink());
+            assert!(!runs_out(farm));
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
     }
 }

@@ -56,6 +56,8 @@ impl Hosts<'_> {
             }
             if is_spared && farm.hears_only_its_own && !host.is_local && host.is_missed() && host.silence >= LEASE {
                 host.silence = SILENCE;
+                // Its agent would dial again anyway, and a start that waits for its answer can go elsewhere.
+                host.unlink();
                 spared.push(name.clone());
             }
             if host.record.lost_at_s.is_none() {
@@ -88,7 +90,13 @@ async fn oversleep(gap: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::farm::{Leader, hosts::fake::FakeAgent, tests::Stores};
+    use crate::farm::{
+        Leader,
+        hosts::fake::FakeAgent,
+        state::out_of_reach,
+        tests::{HOST, Stores, add_callers},
+    };
+    use futures_util::FutureExt;
     use lockstep_api::HostState;
     use std::sync::Arc;
 
@@ -114,6 +122,23 @@ mod tests {
             let farm = &mut *leader.farm();
             (1..LEASE.as_millis() / TICK.as_millis()).for_each(|_| Hosts::of(leader).tick(farm));
             assert_eq!(["living", "dead"].map(|name| farm.hosts[name].state()), [HostState::Silent, HostState::Lost]);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_call_to_a_host_that_is_spared_fails_after_a_lease_and_its_cluster_stays() {
+        let work = async |leader: &Arc<Leader>| {
+            let _dead = FakeAgent::join(leader, HOST);
+            let id = add_callers(leader).await;
+            let farm = &mut *leader.farm();
+            farm.hosts.iter_mut().for_each(|(_, host)| host.is_local = false);
+            (farm.spares_callers, farm.hears_only_its_own) = (true, true);
+            let call = farm.call_host(HOST, id, lockstep_api::link::Request::Launch);
+            (0..LEASE.as_millis() / TICK.as_millis()).for_each(|_| Hosts::of(leader).tick(farm));
+            assert_eq!(call.now_or_never().and_then(Result::err), Some(out_of_reach(HOST)));
+            (0..100).for_each(|_| Hosts::of(leader).tick(farm));
+            assert!(farm.hosts[HOST].state() == HostState::Silent && farm.clusters[&id].loss.is_none());
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
     }

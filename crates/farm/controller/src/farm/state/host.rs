@@ -8,7 +8,12 @@ use lockstep_api::{
 };
 use lockstep_placing::Offer;
 use serde::{Deserialize, Serialize};
-use std::{collections::HashMap, net::UdpSocket, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    net::{IpAddr, UdpSocket},
+    sync::Arc,
+    time::Duration,
+};
 
 pub const HOST_FOLDER: &str = "host/";
 
@@ -42,6 +47,8 @@ pub struct Host {
     pub link: Option<Arc<Link>>,
     /// Its address is one of the leader's own, so it is heard in any cut.
     pub is_local: bool,
+    /// The leader's own address on the network that leads to it.
+    pub route: Option<IpAddr>,
     /// It has had a link in this term.
     pub has_joined: bool,
     /// For how long the leader could have heard it, and has not.
@@ -67,6 +74,7 @@ impl Host {
     pub fn new(record: HostRecord) -> Self {
         Self {
             is_local: UdpSocket::bind((record.agent.address.ip(), 0)).is_ok(),
+            route: api::link::address_towards(record.agent.address).ok().map(|own| own.to_canonical()),
             record,
             link: None,
             has_joined: false,
