@@ -40,12 +40,15 @@ static void only_the_leader_is_hung_up_on_until_it_exits(void) {
 }
 
 static void a_hang_up_fails_only_the_read_that_it_cuts_short(void) {
-    int master, slave;
+    int master, slave, closed[2];
     char letter;
-    OK(openpty(&master, &slave, NULL, NULL, NULL));
-    pid_t reader = CHILD(OK(close(master)); FAILS(read(slave, &letter, 1), EIO); EQ(read(slave, &letter, 1), 0));
+    OK(openpty(&master, &slave, NULL, NULL, NULL)), OK(pipe(closed));
+    // Linux wakes the reader before it hangs up, so the second read waits for the close to return.
+    pid_t reader = CHILD(OK(close(master)); FAILS(read(slave, &letter, 1), EIO);
+                         EQ(read(closed[0], &letter, 1), 1); EQ(read(slave, &letter, 1), 0));
     await_sleep(reader);
     OK(close(master));
+    EQ(write(closed[1], "", 1), 1);
     EQ(wait_status(reader), 0);
     FAILS(write(slave, "", 0), EIO);
     FAILS(tcgetpgrp(slave), EIO);
