@@ -12,6 +12,7 @@ mod margins;
 mod shifts;
 mod side;
 mod target;
+mod unforked;
 
 use crate::{
     failure::{self, Fingerprint},

@@ -3,7 +3,7 @@
 //! A correct program may fail under faults at times that no sweep allows. So such a failure is only known to be the bug if the
 //! old programs pass the same plan.
 
-use super::{bursts, margins::Margin};
+use super::{bursts, margins::Margin, unforked};
 use crate::{
     edits,
     explore::{BRANCH_STEM, Rules},
@@ -75,6 +75,9 @@ pub struct Times {
     /// Its own plans that the failure may have come from, unless that had one of them as it is, and met all its faults.
     #[serde(default)]
     origins: Vec<Vec<Span>>,
+    /// Its own faults with all that were drawn for the failed run, unless that met just those.
+    #[serde(default)]
+    with_drawn: Option<Vec<Span>>,
 }
 
 fn with_trunk(episode: &Episode, faults: &[Fault]) -> Vec<Fault> {
@@ -102,15 +105,26 @@ impl Times {
         let is_named = |it: &&Branch| it.is_written() && failed.as_branch.iter().any(|fork| fork.name == it.name);
         let branch = episode.branches.iter().find(is_named);
         let faults = with_trunk(episode, branch.map_or(&[], |branch| &branch.faults));
-        let mut origins = if branch.is_some() { vec![faults.clone()] } else { plans_like(episode, failed) };
+        let to_come = unforked::plans(episode, failed, end_ns);
+        let mut origins = match branch {
+            Some(_) => vec![faults.clone()],
+            None if to_come.is_empty() || !episode.sweeps.is_empty() => plans_like(episode, failed),
+            None => to_come.clone(),
+        };
+        let drawn = Vec::from_iter(failed.faults.iter().filter(|fault| fault.drawn).cloned());
+        let has_own_draws = faults.iter().any(|fault| fault.drawn);
+        let with_drawn = (!drawn.is_empty() && !has_own_draws).then(|| with_trunk(episode, &drawn));
         let had_all = pair(&failed.faults, failed.latency_ns).iter().all(|span| span.start.at_ns <= end_ns);
-        let is_as_written = had_all && origins.iter().any(|own| as_timed(own) == as_timed(&failed.faults));
+        let is_as_written = had_all
+            && to_come.is_empty()
+            && origins.iter().chain(&with_drawn).any(|own| as_timed(own) == as_timed(&failed.faults));
         origins.retain(|own| !is_as_written && !own.is_empty());
         Self {
             fork_at_ns: episode.fork_at_ns.or(episode.after_setup.then_some(0)),
             sweeps: crate::explore::sweeps(episode),
-            written: pair(&faults, episode.latency_ns),
+            written: pair(&faults, episode.latency_ns).into_iter().filter(|span| !span.start.drawn).collect(),
             origins: origins.iter().map(|own| pair(own, episode.latency_ns)).collect(),
+            with_drawn: with_drawn.filter(|_| !is_as_written).map(|faults| pair(&faults, episode.latency_ns)),
         }
     }
 
@@ -183,7 +197,7 @@ impl Times {
         let last = last.filter_map(|turn| delayed(&firsts, [until_ns, run.end_ns], turn));
         let harsher = turns(2).flat_map(|turn| self.harsher(episode, &run.plan, &windows_ns, turn)).map(|plan| {
             let own = |it: &Plan| Vec::from_iter(Span::flatten(&it.spans).into_iter().filter(|fault| !fault.drawn));
-            let is_restored = as_timed(&own(&plan)) != as_timed(&own(&run.plan));
+            let is_restored = own(&plan) != own(&run.plan);
             let first_ns =
                 |it: &Plan| if is_restored { Some(it.spans.first()?.start.at_ns) } else { Some(extent_ns(it, 0)?[0]) };
             let first_ns = [&plan, &run.plan].into_iter().filter_map(first_ns).min();
@@ -192,22 +206,26 @@ impl Times {
         last.chain(whole).chain(later).map(|it| self.judged(episode, run, it)).chain(harsher).collect()
     }
 
-    /// Plans with longer or larger faults that a sweep could have drawn, or else the episode's own.
+    /// One of the episode's own plans, and those with longer or larger faults that a sweep could have drawn.
     fn harsher(&self, episode: &Episode, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], turn: u32) -> Vec<Plan> {
-        if !has_drawn(plan) {
-            let origin = self.origins.iter().cycle().nth(turn as usize);
-            return Vec::from_iter(origin.map(|spans| Plan { spans: spans.clone(), ..plan.clone() }));
-        }
         let episode = &Episode { faults: Span::flatten(&self.written), ..episode.clone() };
+        let with = |spans: &Vec<Span>| Plan { spans: spans.clone(), ..plan.clone() };
+        let with_drawn = self
+            .with_drawn
+            .iter()
+            .map(with)
+            .filter(|it| windows_ns.iter().any(|rules| fits_beside(it, rules, episode)));
+        let origin = with_drawn.chain(self.origins.iter().map(with)).cycle().nth(turn as usize);
+        if !has_drawn(plan) {
+            return Vec::from_iter(origin);
+        }
         let within = |(start, rules): (&Plan, &(&Sweep, [u64; 2]))| {
             let &(sweep, window_ns) = rules;
-            // A sweep that has drawn one fault during one of the file's own can draw a longer one there.
-            let is_allowed = |it: &Plan| {
-                could_be_drawn(it, rules, episode)
-                    || overlaps_written(plan)
-                        && fits_sweep(it, rules, episode)
-                        && it.spans.iter().all(|span| !span.start.drawn || span.spares(episode))
-            };
+            // A sweep that has drawn one fault during one of the file's own can draw a longer one there. A plan that
+            // lacks some of those does not show whether it has.
+            let may_overlap = overlaps_written(plan) || plan.spans.len() < start.spans.len();
+            let is_allowed =
+                |it: &Plan| could_be_drawn(it, rules, episode) || may_overlap && fits_beside(it, rules, episode);
             let longer = |turn| {
                 let longer =
                     lengthen(start, |span| kind_in(sweep, span, episode).map_or(0, |_| sweep.lasting_ns[1]), turn)?;
@@ -220,14 +238,14 @@ impl Times {
             Vec::from_iter(longer(turn).into_iter().chain(resized.into_iter().chain(restored).filter(is_allowed)))
         };
         let restored = self.with_written(plan);
-        [plan].into_iter().chain(&restored).cartesian_product(windows_ns).flat_map(within).collect()
+        [plan].into_iter().chain(&restored).cartesian_product(windows_ns).flat_map(within).chain(origin).collect()
     }
 
     /// A plan's drawn faults beside the file's own, unless it has those as they are written.
     fn with_written(&self, plan: &Plan) -> Option<Plan> {
         let (drawn, own): (Vec<_>, Vec<_>) = plan.spans.iter().cloned().partition(|span| span.start.drawn);
         let spans = self.written.iter().cloned().chain(drawn).sorted_by_key(|span| span.start.at_ns).collect();
-        (!own.is_empty() && as_timed(&Span::flatten(&own)) != as_timed(&Span::flatten(&self.written)))
+        (as_timed(&Span::flatten(&own)) != as_timed(&Span::flatten(&self.written)))
             .then(|| Plan { spans, ..plan.clone() })
     }
 }
@@ -258,6 +276,11 @@ fn kind_in(sweep: &Sweep, span: &Span, episode: &Episode) -> Option<SweepAction>
 
 fn could_be_drawn(plan: &Plan, rules: &(&Sweep, [u64; 2]), episode: &Episode) -> bool {
     fits_sweep(plan, rules, episode) && !overlaps_written(plan)
+}
+
+/// The same, though its drawn faults may come during the file's own.
+fn fits_beside(plan: &Plan, rules: &(&Sweep, [u64; 2]), episode: &Episode) -> bool {
+    fits_sweep(plan, rules, episode) && plan.spans.iter().all(|span| !span.start.drawn || span.spares(episode))
 }
 
 fn overlaps_written(plan: &Plan) -> bool {

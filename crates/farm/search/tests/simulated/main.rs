@@ -4,6 +4,7 @@ mod accounts;
 mod bursts;
 mod evidence;
 mod ladder;
+mod origins;
 mod planted;
 mod retries;
 mod twins;
