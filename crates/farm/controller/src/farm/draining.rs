@@ -8,7 +8,7 @@ use super::{
 use crate::store::Write;
 use lockstep_api::{
     Cause, ClusterId, Result,
-    link::Agent,
+    link::{Agent, SILENCE},
     moving::{Leaving, Progress},
 };
 use lockstep_placing::{Demand, Urgency};
@@ -26,14 +26,20 @@ const DEADLINE_SLACK: Duration = Duration::from_secs(1);
 
 impl Leader {
     pub(super) async fn keep_draining(self: &Arc<Self>) -> Infallible {
+        let mut last_turn = Instant::now();
         loop {
-            let is_busy = self.drain_hosts(&mut self.farm());
+            let is_busy = {
+                let farm = &mut *self.farm();
+                let began = std::mem::replace(&mut last_turn, Instant::now());
+                let has_stalled = farm.lease_tick_began.map_or(began, |tick| tick.min(began)).elapsed() > SILENCE;
+                self.drain_hosts(farm, if has_stalled { last_turn - began } else { Duration::ZERO })
+            };
             let _ = tokio::time::timeout(if is_busy { BUSY_GAP } else { IDLE_GAP }, self.may_move.notified()).await;
         }
     }
 
-    /// Says whether any still has clusters.
-    fn drain_hosts(self: &Arc<Self>, farm: &mut Farm) -> bool {
+    /// Says whether any still has clusters. Nothing can move while the leader or its store stalls, so no deadline nears.
+    fn drain_hosts(self: &Arc<Self>, farm: &mut Farm, stall: Duration) -> bool {
         let closed = farm.hosts.iter().filter(|(_, host)| host.record.draining || has_gone_for_good(host));
         let (empty, occupied): (Vec<_>, Vec<_>) =
             closed.map(|(name, _)| name.clone()).partition(|name| farm.is_unused(name));
@@ -46,7 +52,7 @@ impl Leader {
         }
         for name in &occupied {
             if let Some(host) = farm.hosts.get_mut(name)
-                && host.record.drain.count_time()
+                && host.record.drain.count_time(stall)
             {
                 self.journal.write(host.save());
             }
@@ -223,5 +229,43 @@ impl Farm {
         let why =
             |(id, cluster): (_, &Cluster)| Some(format!("cluster {id} waits: {}", cluster.moves.setback.as_ref()?.0));
         self.clusters.on(host).take_while(|_| self.hosts[host].record.draining).find_map(why)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::farm::{
+        Hosts,
+        hosts::fake::FakeAgent,
+        tests::{HOST, Stores, add_callers},
+    };
+    use futures_util::FutureExt;
+    use lockstep_api::{DrainRequest, link::PartState};
+
+    #[tokio::test]
+    async fn a_stall_of_the_leader_or_its_store_does_not_use_up_a_drains_deadline() {
+        let work = async |leader: &Arc<Leader>| {
+            let agent = FakeAgent::join(leader, HOST);
+            let id = add_callers(leader).await;
+            agent.report(id, PartState::Paused);
+            tokio::time::pause();
+            Hosts::of(leader).set_drain(HOST, DrainRequest { drain: true, deadline_ms: Some(10_000) }).unwrap();
+            let mut draining = std::pin::pin!(leader.keep_draining());
+            let mut fails_in = async |turns: usize, gap_s: u64| {
+                for _ in 0..turns {
+                    tokio::time::advance(Duration::from_secs(gap_s)).await;
+                    leader.may_move.notify_one();
+                    draining.as_mut().now_or_never();
+                }
+                leader.farm().clusters[&id].loss.is_some()
+            };
+            assert!(!fails_in(1, 0).await && !fails_in(1, 60).await);
+            leader.farm().lease_tick_began = Some(Instant::now());
+            assert!(!fails_in(20, 1).await);
+            leader.farm().lease_tick_began = None;
+            assert!(fails_in(10, 1).await);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
     }
 }

@@ -27,6 +27,7 @@ impl Hosts<'_> {
             let asked = Instant::now();
             let farm = &mut *self.leader.farm();
             let delay = late + asked.elapsed();
+            farm.lease_tick_began = Some(Instant::now());
             if delay <= MOST_DELAY {
                 self.tick(farm);
                 continue;

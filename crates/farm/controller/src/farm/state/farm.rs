@@ -68,6 +68,8 @@ pub struct Farm {
     pub is_restored: bool,
     /// For how long this leader could have heard its hosts.
     pub hearing_time: Duration,
+    /// That is counted in ticks, and none ends while the store hangs, or while the leader seems to be cut off.
+    pub lease_tick_began: Option<tokio::time::Instant>,
     /// The parts that their hosts lack, and that are lost unless their clusters turn up elsewhere.
     pub unfound: Vec<(ClusterId, String, super::Loss)>,
     pub demands: lockstep_placing::Demands,

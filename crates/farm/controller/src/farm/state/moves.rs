@@ -126,12 +126,13 @@ impl Drain {
             .is_some_and(|(left, whole_ms)| left <= Duration::from_millis(whole_ms / 2))
     }
 
-    /// Says whether enough time has passed for the next leader to be told.
-    pub fn count_time(&mut self) -> bool {
+    /// Leaves a stall out, and says whether enough time has passed for the next leader to be told.
+    pub fn count_time(&mut self, stall: Duration) -> bool {
         let Some(deadline_ms) = self.deadline_ms.filter(|deadline_ms| self.spent_ms < *deadline_ms) else {
             return false;
         };
         let since = self.since.get_or_insert_with(Instant::now);
+        *since += stall.min(since.elapsed());
         let passed_ms = since.elapsed().as_millis() as u64;
         let is_due = passed_ms >= (deadline_ms / 100).max(1000);
         if is_due {
