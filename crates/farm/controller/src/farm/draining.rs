@@ -3,7 +3,7 @@
 use super::{
     clusters::moving::Mover,
     leader::Leader,
-    state::{Cluster, Drain, Farm, Host, Loss, MovingPart, Part, host_key},
+    state::{Cluster, Farm, Host, Loss, MovingPart, Part, host_key},
 };
 use crate::store::Write;
 use lockstep_api::{
@@ -140,7 +140,7 @@ impl Leader {
             let latest = Duration::from_millis(deadline_ms) + DEADLINE_SLACK;
             if host.record.drain.time_left().is_none_or(|left| left > latest) {
                 let only_while = if host.record.draining { host.record.drain.only_while } else { Some(incarnation) };
-                (host.record.draining, host.record.drain) = (true, Drain::within(Some(deadline_ms)));
+                (host.record.draining, host.record.drain) = (true, host.record.drain.within(Some(deadline_ms)));
                 host.record.drain.only_while = only_while;
                 self.journal.write(host.save());
                 self.begin_drain(farm, name);
@@ -242,6 +242,19 @@ mod tests {
     };
     use futures_util::FutureExt;
     use lockstep_api::{DrainRequest, link::PartState};
+
+    #[tokio::test]
+    async fn a_drain_counts_its_failed_clusters_until_it_is_undone() {
+        let work = async |leader: &Arc<Leader>| {
+            let agent = FakeAgent::join(leader, HOST);
+            agent.report(add_callers(leader).await, PartState::Paused);
+            let drain = |drain| Hosts::of(leader).set_drain(HOST, DrainRequest { drain, deadline_ms: Some(0) });
+            drain(true).unwrap();
+            leader.drain_hosts(&mut leader.farm(), Duration::ZERO);
+            assert_eq!([true, false, true].map(|it| drain(it).unwrap().unmoved), [1, 0, 0]);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
 
     #[tokio::test]
     async fn a_stall_of_the_leader_or_its_store_does_not_use_up_a_drains_deadline() {

@@ -329,7 +329,8 @@ impl<'a> Hosts<'a> {
             }
             if let Some(host) = farm.hosts.get_mut(name) {
                 host.record.draining = drain;
-                host.record.drain = Drain::within(deadline_ms.filter(|_| drain).map(u64::from));
+                host.record.drain =
+                    if drain { host.record.drain.within(deadline_ms.map(u64::from)) } else { Drain::default() };
                 self.leader.journal.write(host.save());
             }
         })?;

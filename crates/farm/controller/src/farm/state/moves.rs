@@ -110,8 +110,9 @@ pub struct Drain {
 }
 
 impl Drain {
-    pub fn within(deadline_ms: Option<u64>) -> Self {
-        Self { deadline_ms, since: Some(Instant::now()), ..Self::default() }
+    /// New terms for the same drain.
+    pub fn within(&self, deadline_ms: Option<u64>) -> Self {
+        Self { deadline_ms, since: Some(Instant::now()), unmoved: self.unmoved, ..Self::default() }
     }
 
     pub fn time_left(&self) -> Option<Duration> {
