@@ -5,6 +5,9 @@ use crate::support::{Scratch, TWO_HOSTS};
 use serde_json::{Value, json};
 
 const DRIVER: &str = "t/main/parallel_driver_x";
+/// It maps its standard input to store to it.
+const MAPPER: &str =
+    "#include <sys/mman.h>\nint main() { return mmap(0, 1, PROT_WRITE, MAP_SHARED, 0, 0) == MAP_FAILED; }";
 
 /// A service that completes set-up, and then runs this script.
 fn setting_up(script: &str, keys: Value) -> Value {
@@ -371,10 +374,7 @@ fn a_subpath_follows_links_within_its_shared_volume() {
 #[test]
 fn no_link_leads_a_mount_to_stores_that_it_would_not_see() {
     let scratch = project(json!({}), &[]);
-    scratch.write(
-        "map.c",
-        "#include <sys/mman.h>\nint main() { return mmap(0, 1, PROT_WRITE, MAP_SHARED, 0, 0) == MAP_FAILED; }",
-    );
+    scratch.write("map.c", MAPPER);
     scratch.shell("cc -static -o images/box/map map.c");
     for (wait, words) in [(0, "web exited with 127"), (9, "deploy exited")] {
         let script = format!("cd /v; mkdir r1; echo 1 > r1/f; ln -s r1 now; sleep {wait}; /map <> r1/f; sleep 1d");
