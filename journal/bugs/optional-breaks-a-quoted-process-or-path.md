@@ -1,7 +1,8 @@
-# `optional` breaks a quoted process or path
+# `optional` broke a quoted process or path
 
 - **Found by:** A tester of the fixes to verdicts, a model.
 - **How it showed:** `lockstep fault` took the second word of `Web Content` for a key.
-- **Cause:** `to_line` cuts off such a key, and then does not look for free text in the rest.
-- **Fix:** None: it is open, and has had no attempt.
-- **Test:** Its script, in `reproducers/open`.
+- **Cause:** `to_line` cut off such a key, and then did not look for free text in the rest.
+- **Fix:** The arguments before the key are read as a fault without one is.
+- **Test:** `a_key_may_follow_free_text`.
+- **Cost:** None.

@@ -50,15 +50,24 @@ pub const EXAMPLES: &str = "Examples:
 
 /// Rewrites words as a one-line fault. It checks nothing: the farm's parser explains what is wrong with the result.
 pub fn to_line(arguments: &[String]) -> String {
-    /// No argument of a program can hold this.
-    const STAND_IN: &str = "\0";
     let typed = arguments.join(" ");
     let layered =
         Regex::new(r"^(.*?)[,\s]+((?:add|remove|replace|optional)\s*=\s*true(?:,\s*optional\s*=\s*true)?)\s*$")
             .expect("it is valid");
-    if let Some((_, [fault, key])) = layered.captures(&typed).map(|found| found.extract()) {
-        return format!("{}, {key}", words_to_line(fault).trim_end_matches([',', ' ']));
-    }
+    let Some((_, [fault, key])) = layered.captures(&typed).map(|found| found.extract()) else {
+        return action_to_line(arguments);
+    };
+    let before_key = arguments.iter().scan(0, |start, argument| {
+        let room = fault.len().checked_sub(std::mem::replace(start, *start + argument.len() + 1))?;
+        Some(argument[..room.min(argument.len())].to_owned())
+    });
+    format!("{}, {key}", action_to_line(&before_key.collect_vec()).trim_end_matches([',', ' ']))
+}
+
+fn action_to_line(arguments: &[String]) -> String {
+    /// No argument of a program can hold this.
+    const STAND_IN: &str = "\0";
+    let typed = arguments.join(" ");
     let Some((place, name)) = free_text(arguments, &typed) else { return words_to_line(&typed) };
     let line = words_to_line(&format!("{} {STAND_IN} {}", &typed[..place.start], &typed[place.end..]));
     line.replace(&Value::from(STAND_IN).to_string(), &name)
@@ -233,6 +242,22 @@ mod tests {
                 let line = super::to_line(&typed.iter().map(|word| word.to_string()).collect::<Vec<_>>());
                 assert_eq!(episode.parse_fault(&line), Ok(episode.parse_fault(&meant).unwrap()), "{line}");
             }
+        }
+    }
+
+    #[test]
+    fn a_key_may_follow_free_text() {
+        let line = |typed: &[&str]| super::to_line(&Vec::from_iter(typed.iter().map(|word| word.to_string())));
+        for fault in [
+            &["signal = { member = 'a', process = 'Web Content', signal = 'HUP' }"][..],
+            &["signal", "a", "Web Content", "HUP"],
+            &["signal", "a", "signal=HUP", "process=é, b"],
+            &["corrupt", "a", "/my data"],
+        ] {
+            let meant = format!("{}, optional=true", line(fault));
+            assert_eq!(line(&[fault, &["optional=true"]].concat()), meant);
+            let (last, others) = fault.split_last().unwrap();
+            assert_eq!(line(&[others, &[&format!("{last}, optional=true")]].concat()), meant);
         }
     }
 
