@@ -5,16 +5,25 @@ use lockstep_episode::{GuestFile, Member, Mount, Source, VOLUMES_FOLDER};
 use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 use walkdir::WalkDir;
 
 /// How many paths in one mounted folder can have other owners than their folders. The outermost count.
 const MAX_OWNERS: usize = 256;
 
-/// Each has a member's name, a path on this machine that is free of links, and its mount, which has no volume yet.
 #[derive(Default)]
-pub struct Binds(Vec<(String, PathBuf, Mount)>);
+pub struct Binds(Vec<Bind>);
+
+struct Bind {
+    member: String,
+    written: PathBuf,
+    /// The same path on this machine, free of links.
+    path: PathBuf,
+    may_lack: bool,
+    /// It has no volume yet.
+    mount: Mount,
+}
 
 impl Binds {
     /// A path that is not there stands for an empty folder, which Docker would make.
@@ -36,15 +45,15 @@ impl Binds {
                 source.error(format!("{} is not there", path.display()), "paths are relative to the Compose file")
             );
         }
-        self.0.push((member.to_owned(), path, mount));
+        self.0.push(Bind { member: member.to_owned(), written, path, may_lack, mount });
         Ok(())
     }
 
     /// Makes a volume of each outermost path, so that members that mount parts of one folder see each other's changes.
     pub fn attach(self, members: &mut [Member]) {
         let (paths, mut known_owners) =
-            (BTreeSet::from_iter(self.0.iter().map(|(_, path, _)| path.clone())), BTreeMap::new());
-        for (name, path, mount) in self.0 {
+            (BTreeSet::from_iter(self.0.iter().map(|bind| bind.path.clone())), BTreeMap::new());
+        for Bind { member: name, written, path, may_lack, mount } in self.0 {
             let (nth, outer) = paths.iter().enumerate().find(|(_, it)| path.starts_with(it)).expect("it is among them");
             // A volume is a folder, and the path may be a file's.
             let (volume, above) = (format!("+{nth}"), outer.parent().unwrap_or(outer));
@@ -57,12 +66,40 @@ impl Binds {
             let (service, owners) =
                 (member.service.get_or_insert_default(), known_owners.entry(nth).or_insert_with(|| owners(outer)));
             service.owners.extend(owners.iter().map(|(path, owners)| (in_guest(path), *owners)));
-            service.mounts.push(Mount { subpath: subpath(&path), volume: Some(volume), ..mount });
+            let way = way_within(outer, &written);
+            service.mounts.push(Mount {
+                subpath: subpath(&path),
+                remakes_subpath: may_lack && path != *outer && way.is_some(),
+                linked_subpath: way.filter(|way| *way != path).map(|way| subpath(&way)),
+                volume: Some(volume),
+                ..mount
+            });
         }
         for service in members.iter_mut().flat_map(|member| &mut member.service) {
             service.mounts.sort_by(|one, other| one.path.cmp(&other.path));
         }
     }
+}
+
+/// A path with the links that it has in `top`, and no others, if a copy of `top` is enough to follow them.
+fn way_within(top: &Path, written: &Path) -> Option<PathBuf> {
+    let entries = written.ancestors().filter_map(|above| Some((above.canonicalize().ok()?, above)));
+    let (entry, above) = entries.filter(|(entry, _)| entry.starts_with(top)).last()?;
+    let rest = written.strip_prefix(above).ok()?;
+    follow_within(top, entry.clone(), rest).map(|_| PathBuf::from_iter(entry.iter().chain(rest)))
+}
+
+/// Gives nothing if a link is absolute, or leads out of `top`.
+fn follow_within(top: &Path, folder: PathBuf, path: &Path) -> Option<PathBuf> {
+    path.components().try_fold(folder, |folder, step| match step {
+        Component::CurDir => Some(folder),
+        Component::ParentDir => folder.parent().filter(|above| above.starts_with(top)).map(Path::to_owned),
+        Component::Normal(name) => match folder.join(name).read_link() {
+            Ok(target) => follow_within(top, folder, &target),
+            Err(_) => Some(folder.join(name)),
+        },
+        Component::RootDir | Component::Prefix(_) => None,
+    })
 }
 
 fn is_hosts_own(path: &Path) -> bool {

@@ -128,8 +128,8 @@ impl Project {
         let mut keys = node.keys()?;
         let (command, user) = (keys.require("command")?.command()?, user(&mut keys)?);
         let (working_dir, env) = (keys.text("working_dir")?, self.environment(&mut keys)?.0);
-        keys.ignore(&["privileged"]);
-        keys.finish().map(|()| Hook { command, user, working_dir, env })
+        let is_privileged = keys.or_default("privileged", Node::flag)?;
+        keys.finish().map(|()| Hook { command, user, working_dir, env, is_privileged })
     }
 
     /// Their targets are `awaited` too.

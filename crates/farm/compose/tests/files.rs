@@ -162,3 +162,20 @@ fn only_a_tag_takes_ports_away() {
         assert_eq!(project.members[0].service.as_ref().unwrap().has_ports, tag.is_empty(), "{key}: {tag}");
     }
 }
+
+#[test]
+fn version_3_knew_no_hooks_privilege_and_no_way_to_a_mounted_path() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::create_dir_all(folder.path().join("d/r1")).unwrap();
+    std::os::unix::fs::symlink("r1", folder.path().join("d/now")).unwrap();
+    let [old, new] = [("r1", false), ("now", true)].map(|(name, flag)| {
+        let inner = format!("{{type: bind, source: ./d/{name}, target: /in, bind: {{create_host_path: {flag}}}}}");
+        let keys = format!("volumes: ['./d:/d', {inner}], post_start: [{{command: x, privileged: {flag}}}]");
+        let path = folder.path().join("compose.yaml");
+        fs::write(&path, format!("services: {{a: {{image: a, {keys}}}}}")).unwrap();
+        let mut episode = load(&path).unwrap();
+        episode.forget_marks();
+        episode
+    });
+    assert_eq!(old, new);
+}

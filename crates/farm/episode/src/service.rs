@@ -135,6 +135,10 @@ pub struct Mount {
     pub volume: Option<String>,
     /// The file or folder of the volume that is mounted, if that is not all of it.
     pub subpath: String,
+    /// Another way to `subpath`, through links in the volume. It counts instead once it leads elsewhere.
+    pub linked_subpath: Option<String>,
+    /// A start makes a folder at `subpath` if a program has removed what was there. On a shared volume it always does.
+    pub remakes_subpath: bool,
     /// Those of a tmpfs, and the flags `noexec`, `nosuid` and `nodev`.
     pub options: String,
     pub read_only: bool,
@@ -150,6 +154,15 @@ pub struct Hook {
     pub user: Option<String>,
     pub working_dir: Option<String>,
     pub env: BTreeMap<String, String>,
+    /// It has the capabilities that its service drops.
+    pub is_privileged: bool,
+}
+
+impl Mount {
+    /// Each path in its volume that it may come to show.
+    pub fn subpaths(&self) -> impl Iterator<Item = &String> {
+        [&self.subpath].into_iter().chain(&self.linked_subpath)
+    }
 }
 
 /// The kinds of fault that a service can be spared.
@@ -342,11 +355,13 @@ impl Service {
         for ns in [interval_ns, timeout_ns, start_period_ns, start_interval_ns] {
             check_duration("healthcheck", ns)?;
         }
-        for Mount { path, volume, subpath, .. } in &self.mounts {
+        for mount @ Mount { path, volume, .. } in &self.mounts {
             check_path("volumes", path)?;
             if let Some(volume) = volume {
                 require!(!volume.contains('/'), "service", "{volume:?} cannot name a volume", "leave out `/`");
-                check_path("volumes", format!("/{volume}/{subpath}").trim_end_matches('/'))?;
+                for subpath in mount.subpaths() {
+                    check_path("volumes", format!("/{volume}/{subpath}").trim_end_matches('/'))?;
+                }
             }
         }
         Ok(())

@@ -90,7 +90,9 @@ impl Episode {
         for service in self.members.iter_mut().flat_map(|member| &mut member.service) {
             (service.optional_dependencies, service.unset_env, service.owners) = Default::default();
             service.networks.iter_mut().for_each(|attachment| attachment.names.sort());
+            service.post_start.iter_mut().for_each(|hook| hook.is_privileged = false);
             for mount in &mut service.mounts {
+                (mount.linked_subpath, mount.remakes_subpath) = (None, false);
                 let is_kept = |option: &&str| !["exec", "suid", "dev"].contains(&option.trim_start_matches("no"));
                 mount.options = Vec::from_iter(mount.options.split(',').filter(is_kept)).join(",");
             }

@@ -56,6 +56,9 @@ pub struct Mount {
     /// What other members mount of a shared one, as absolute paths in it.
     pub others_parts: Vec<String>,
     pub subpath: String,
+    /// Another way to it, through links, which counts instead once it leads elsewhere.
+    pub linked_subpath: Option<String>,
+    pub remakes_subpath: bool,
     pub options: String,
     pub read_only: bool,
     pub copies_image: bool,
@@ -88,6 +91,7 @@ pub struct Overrides {
     pub user: Option<String>,
     pub working_dir: Option<String>,
     pub env: Vec<String>,
+    pub is_privileged: bool,
 }
 
 /// What every part of the cluster must hear of a member.

@@ -688,3 +688,64 @@ fn a_container_that_starts_again_knows_who_has_stopped_since_its_boot() {
     scratch.ends(&format!("duration = '20s'\nfault = [{faults}]"), "pass", "");
     assert_eq!(scratch.stdout("e", "app"), "a\n");
 }
+
+#[test]
+fn a_start_follows_a_link_of_this_machines_as_a_job_has_left_it() {
+    let scratch = project(json!({}), &[]);
+    scratch
+        .write("d/r1/c", "old")
+        .write("d/r2/c", "new")
+        .shell("cd d; ln -s latest now; ln -s ../d/r1 far; ln -s r1 latest");
+    let after = json!({"job": {"condition": "service_completed_successfully"}});
+    let check = "test $(cat /far/c) = old; echo $(cat /app/*)";
+    let app = service(check, json!({"volumes": ["./d/now:/app", "./d/far:/far"], "depends_on": after}));
+    for (script, seen) in [
+        ("true", Some("old\n")),
+        ("ln -sfn r2 latest", Some("new\n")),
+        ("rm now; mv r2 now", Some("new\n")),
+        ("rm now", Some("\n")),
+        ("ln -sfn r3 now", None),
+    ] {
+        let job = service(&format!("sleep 1; cd /d; {script}"), json!({"volumes": ["./d:/d"]}));
+        scratch.compose(json!({"services": {"job": job, "app": app}}));
+        match seen {
+            Some(seen) => assert_eq!(scratch.ends("", "pass", "").stdout("e", "app"), seen, "{script}"),
+            None => drop(scratch.ends("", "fail", "app ")),
+        }
+    }
+}
+
+#[test]
+fn a_link_of_this_machines_that_stays_as_it_was_rules_out_no_mapping() {
+    let mapper = service("sleep 1; /map <> /d/f; sleep 1", json!({"volumes": ["./d:/d"]}));
+    let app = service("sleep 2; cat /app/c", json!({"volumes": ["./d/now:/app"]}));
+    let scratch = project(json!({"mapper": mapper, "app": app}), &[]);
+    scratch.write("d/f", "1").write("d/r1/c", "").write("map.c", MAPPER);
+    scratch.shell("ln -s r1 d/now; cc -static -o images/box/map map.c");
+    scratch.ends("", "pass", "");
+}
+
+#[test]
+fn a_start_makes_a_removed_path_of_a_private_volume_again_if_docker_would() {
+    for (action, may_make, outcome, words) in
+        [("restart", true, "pass", ""), ("relaunch", true, "pass", ""), ("restart", false, "fail", "db ")]
+    {
+        let logs =
+            json!({"type": "bind", "source": "./d/logs", "target": "/logs", "bind": {"create_host_path": may_make}});
+        let db = setting_up("touch /logs/x; rm -r /data/logs; sync; sleep 1d", json!({"volumes": ["./d:/data", logs]}));
+        let scratch = project(json!({"db": db, "w": service("sleep 1d", json!({}))}), &[]);
+        scratch.write("d/logs/old", "").ends(&after_5s(&format!("{action} = 'db'")), outcome, words);
+    }
+}
+
+#[test]
+fn only_a_privileged_hook_has_what_its_service_drops_and_only_one_that_fails_is_heard() {
+    let hooks = [true, false].map(|it| {
+        json!({"command": ["sh", "-c", format!("seq 9999; echo privileged {it} > /dev/stderr; chown 7 /bin")], "privileged": it})
+    });
+    let a = service("sleep 9", json!({"cap_drop": ["ALL"], "post_start": hooks}));
+    let scratch = project(json!({"a": a, "b": service("true", json!({}))}), &[]);
+    let said = scratch.ends("", "fail", "a post_start hook of a exited with 1").read("out/e/a.stderr");
+    assert!(said.contains("9999\nprivileged false\nchown: /bin: Operation not permitted\n"), "{said}");
+    assert!(!said.contains("privileged true") && said.len() < 8000, "{said}");
+}

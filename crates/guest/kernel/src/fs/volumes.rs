@@ -116,7 +116,7 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
             }
             old.dissolve();
         }
-        let is_unready = |it: service::Sharing| vfs::shared::has_plain_part(it.volume, &wanted.subpath) == Ok(false);
+        let is_unready = |it: service::Sharing| vfs::shared::has_plain_part(it.volume, subpath(wanted)) == Ok(false);
         if put_off.iter().any(|outer| wanted.path.starts_with(outer))
             || !has_started && wanted.shared.is_some_and(is_unready)
         {
@@ -175,11 +175,36 @@ fn is_own(wanted: &service::Mount) -> bool {
 
 /// What is to be mounted, unless that is a tmpfs.
 fn source(wanted: &service::Mount) -> Option<Result<Rc<Dentry>>> {
+    part(wanted, subpath(wanted))
+}
+
+fn part(wanted: &service::Mount, subpath: &str) -> Option<Result<Rc<Dentry>>> {
     let folder = wanted.folder.as_ref()?;
     Some(match wanted.shared {
-        None => find_stored(&format!("{folder}/{}", wanted.subpath)),
-        Some(sharing) => vfs::shared::open(sharing.volume, &wanted.subpath),
+        None => find_stored(&format!("{folder}/{subpath}")),
+        Some(sharing) => vfs::shared::open(sharing.volume, subpath),
     })
+}
+
+/// It leads through links only if a program has changed those, since that rules out writable shared mappings.
+fn subpath(wanted: &service::Mount) -> &str {
+    let Some(linked) = &wanted.linked_subpath else { return &wanted.subpath };
+    let Some(Ok(top)) = part(wanted, "") else { return &wanted.subpath };
+    let find = |path: &String| {
+        let (mut walk, top) = vfs::shared::walk_beneath(top.clone());
+        walk.resolve(&top, path.as_bytes(), true).map(|found| found.inode().clone())
+    };
+    match (find(linked), find(&wanted.subpath)) {
+        (Ok(now), Ok(first)) if now.is(&first) => &wanted.subpath,
+        // A shared part that this machine lacked is made only as it is mounted.
+        (Err(_), Err(_)) if !is_own(wanted) => &wanted.subpath,
+        _ => linked,
+    }
+}
+
+/// Docker makes a folder for a path of the host's that is not there.
+fn is_to_be_made(wanted: &service::Mount) -> bool {
+    wanted.remakes_subpath && is_own(wanted) && machine::is_on() && matches!(source(wanted), Some(Err(Errno::ENOENT)))
 }
 
 /// Whether a program may replace what is mounted, or another member remove the place of a mount in it.
@@ -193,12 +218,15 @@ fn is_replaced(wanted: &service::Mount, old: &Mount) -> Result<bool> {
     match source(wanted) {
         Some(Ok(new)) => Ok(!new.inode().is(old.root.inode())),
         Some(Err(error)) if !is_own(wanted) => Err(error),
-        _ => Ok(false),
+        _ => Ok(is_to_be_made(wanted) || subpath(wanted) != wanted.subpath),
     }
 }
 
 fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
     let bits = MS_NOATIME | if wanted.read_only || !machine::is_on() && !is_own(wanted) { MS_RDONLY } else { 0 };
+    if let Some(Ok(top)) = is_to_be_made(wanted).then(|| part(wanted, "")).flatten() {
+        make(&root().with(top), subpath(wanted).as_bytes(), S_IFDIR | 0o755, 0)?;
+    }
     let mount = source(wanted).map_or_else(|| tmpfs(wanted, bits), |source| Ok(Mount::part(source?, bits)))?;
     let mode = if mount.root.inode().is_directory() { S_IFDIR | 0o755 } else { S_IFREG | 0o644 };
     let kept = KEPT_FILES.map(|path| Some((path, find_as_kernel(path.as_bytes()).ok()?)));

@@ -12,14 +12,40 @@ use linux_raw_sys::general::{O_WRONLY, S_IFIFO};
 use lockstep_device::{FromGuest, Stream, layout::MAX_CHUNK_BYTES};
 
 /// Looks like a pipe whose reader is never slow.
-struct Console {
-    stream: Stream,
+struct Console<F> {
+    take: F,
     inode: u64,
     never_changes: WaitQueue,
 }
 
 pub fn open(stream: Stream) -> Rc<OpenFile> {
-    OpenFile::new(Rc::new(Console { stream, inode: new_inode_number(), never_changes: WaitQueue::default() }), O_WRONLY)
+    open_to(move |bytes| outbox::send(&FromGuest::Output { stream, at_ns: clock::now(), bytes }))
+}
+
+fn open_to(take: impl Fn(&[u8]) + 'static) -> Rc<OpenFile> {
+    let console = Console { take, inode: new_inode_number(), never_changes: WaitQueue::default() };
+    OpenFile::new(Rc::new(console), O_WRONLY)
+}
+
+/// The end of some output that is shown only if it is needed.
+#[derive(Clone, Default)]
+pub struct Tail(Rc<RefCell<Vec<u8>>>);
+
+impl Tail {
+    const MAX_BYTES: usize = 4 << 10;
+
+    pub fn open(&self) -> Rc<OpenFile> {
+        let kept = self.0.clone();
+        open_to(move |bytes| {
+            let kept = &mut *kept.borrow_mut();
+            kept.extend(bytes);
+            kept.drain(..kept.len().saturating_sub(Self::MAX_BYTES));
+        })
+    }
+
+    pub fn print(&self) {
+        self.0.take().split(|byte| *byte == b'\n').filter(|line| !line.is_empty()).for_each(print_line);
+    }
 }
 
 /// Adds a line of the kernel's own to the member's standard error.
@@ -59,12 +85,10 @@ fn send_in_pieces(from: &mut Reader, send: impl Fn(&[u8])) -> Result {
     Ok(wanted)
 }
 
-impl File for Console {
+impl<F: Fn(&[u8]) + 'static> File for Console<F> {
     fn write(&self, _: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
         no_offset(offset)?;
-        send_in_pieces(from, |bytes| {
-            outbox::send(&FromGuest::Output { stream: self.stream, at_ns: clock::now(), bytes })
-        })
+        send_in_pieces(from, &self.take)
     }
 
     fn poll(&self) -> Events {

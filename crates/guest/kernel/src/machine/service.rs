@@ -2,6 +2,7 @@
 
 use super::{command, console, outbox, power};
 use crate::{
+    file::OpenFile,
     fs,
     ns::{self, Count, Pid},
     prelude::*,
@@ -137,10 +138,15 @@ pub(super) fn attend(run: u64) {
     AWAITS_HEALTH.set(boot.service.health_check.is_some());
     let attendant = sched::spawn(TaskKind::Service, move || {
         while let Some((command, overrides)) = boot.service.post_start.get(HOOKS_DONE.get()) {
-            match run_unseen(run, command, overrides.clone(), Count::Aside, NEVER) {
+            let output = console::Tail::default();
+            match run_beside(run, command, overrides.clone(), output.open(), Count::Aside, NEVER) {
                 Some(0) => HOOKS_DONE.update(|count| count + 1),
                 Some(code) if super::signal_faults::explain(code) => _ = wait(run, clock::now() + SECOND_NS, || false),
-                failure => return failure.map(News::HookFailed).into_iter().for_each(tell),
+                Some(code) => {
+                    output.print();
+                    return tell(News::HookFailed(code));
+                }
+                None => return,
             }
         }
         if command::is_running(run) {
@@ -168,17 +174,26 @@ fn wait(run: u64, until_ns: u64, is_done: impl Fn() -> bool) -> Option<()> {
     is_attended(run).then_some(())
 }
 
-/// Gives a command's exit code, and drops its output. It is killed at the deadline.
-fn run_unseen(run: u64, command: &[String], overrides: Overrides, count: Count, deadline_ns: u64) -> Option<i32> {
-    let (exit, task, null) =
-        is_attended(run).then(|| (Rc::new(Cell::new(None)), sched::current(), vfs::open_null()))?;
+/// Gives a command's exit code. It is killed at the deadline.
+fn run_beside(
+    run: u64,
+    command: &[String],
+    overrides: Overrides,
+    output: Rc<OpenFile>,
+    count: Count,
+    deadline_ns: u64,
+) -> Option<i32> {
+    let (exit, task) = is_attended(run).then(|| (Rc::new(Cell::new(None)), sched::current()))?;
     let noted = exit.clone();
     let on_exit = Box::new(move |code| {
         noted.set(Some(code));
         task.wake();
     });
-    let pid =
-        process::launch(Launch { overrides, count, ..Launch::new(command.to_vec(), [null.clone(), null], on_exit) });
+    let pid = process::launch(Launch {
+        overrides,
+        count,
+        ..Launch::new(command.to_vec(), [output.clone(), output], on_exit)
+    });
     wait(run, deadline_ns, || exit.get().is_some())?;
     if exit.get().is_none() {
         kill_launch(pid);
@@ -198,8 +213,8 @@ fn check_health(run: u64, check: &HealthCheck) -> Option<()> {
         let is_starting = || health.is_none() && clock::now() < lenient_until_ns;
         wait(run, clock::now() + if is_starting() { check.start_interval_ns } else { check.interval_ns }, || false)?;
         let counts = !is_starting();
-        let has_passed =
-            run_unseen(run, &check.command, Overrides::default(), Count::Usual, clock::now() + check.timeout_ns)? == 0;
+        let (null, deadline_ns) = (vfs::open_null(), clock::now() + check.timeout_ns);
+        let has_passed = run_beside(run, &check.command, Overrides::default(), null, Count::Usual, deadline_ns)? == 0;
         failures = if has_passed { 0 } else { failures + u64::from(counts) };
         if (has_passed || failures >= check.retries) && health.replace(has_passed) != Some(has_passed) {
             AWAITS_HEALTH.set(false);

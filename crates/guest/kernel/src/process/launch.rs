@@ -105,7 +105,8 @@ fn start(
     machine::set_sysctls()?;
     let user = overrides.user.or(boot.user.clone()).or(boot.service.groups.first().map(|_| "0".to_owned()));
     let home = user.as_deref().map_or(Ok("/root".to_owned()), |user| become_user(thread, user))?;
-    let confined = thread.credentials().confined(boot.service.dropped_capabilities, boot.service.no_new_privileges);
+    let dropped = if overrides.is_privileged { 0 } else { boot.service.dropped_capabilities };
+    let confined = thread.credentials().confined(dropped, boot.service.no_new_privileges);
     thread.credentials.replace(Rc::new(confined));
     let mut env = boot.env.clone();
     env.retain(|entry| overrides.env.iter().all(|other| other.split('=').next() != entry.split('=').next()));

@@ -24,7 +24,7 @@ pub use unflushed::{note_durable_write, note_flush, note_reshaped, note_write, t
 pub use uses::{Uses, note_uses};
 
 use super::{
-    Credentials, Dentry, FileSystem, Mount, Options, Settings, Storage, Volume, Walk,
+    Credentials, Dentry, FileSystem, Mount, Options, Path, Settings, Storage, Volume, Walk,
     tree::{Attributes, Body, Directory, Inode, Quota, Regular},
 };
 use crate::{machine, prelude::*};
@@ -142,11 +142,17 @@ impl Replica {
             let what = "a link in the `subpath` of a shared volume that has had a writable shared mapping";
             return Err(machine::unsupported(what, Errno::ELOOP));
         }
-        let root = Mount::internal().root().with(self.root.clone());
-        let mut walk = Walk::new(root.clone(), Credentials::KERNEL);
-        walk.limit(RESOLVE_BENEATH, &root);
+        let (mut walk, root) = walk_beneath(self.root.clone());
         Ok(walk.follow(&root.with(folder), root.with(entry))?.dentry)
     }
+}
+
+/// A walk that cannot leave a volume's top folder, and that folder's path.
+pub fn walk_beneath(top: Rc<Dentry>) -> (Walk, Path) {
+    let root = Mount::internal().root().with(top);
+    let mut walk = Walk::new(root.clone(), Credentials::KERNEL);
+    walk.limit(RESOLVE_BENEATH, &root);
+    (walk, root)
 }
 
 /// Waits until an inode is up to date, if it is on a shared volume. It stays so until the task next gives way.

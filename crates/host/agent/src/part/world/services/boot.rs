@@ -35,27 +35,39 @@ impl World {
         };
         let member = &episode.members[usize::from(index)];
         let Some(service) = &member.service else { return plain };
-        let mount = |Mount { path, volume, subpath, options, read_only, copies_image }| {
-            let mut volumes = (0..).zip(&self.services.volumes);
-            let shared = volumes.find(|(_, (name, _))| Some(name) == volume.as_ref());
-            let shared = shared.map(|(volume, (name, sharers))| device::Sharing {
-                volume,
-                is_urgent: episode.is_collected_by_another(name, member),
-                turn: sharers.iter().take_while(|other| **other != index).count() as u16,
-                is_last: sharers.last() == Some(&index),
-            });
-            let others = episode.members.iter().filter(|other| shared.is_some() && other.name != member.name);
-            let others = others.flat_map(Member::mounts).filter(|other| other.volume == volume);
-            let others_parts = parts(others, MAX_PARTS_BYTES / service.mounts.len());
-            let folder = volume.map(|name| format!("{VOLUMES_FOLDER}/{name}"));
-            device::Mount { path, folder, shared, others_parts, subpath, options, read_only, copies_image }
-        };
+        let mount =
+            |Mount { path, volume, subpath, linked_subpath, remakes_subpath, options, read_only, copies_image }| {
+                let mut volumes = (0..).zip(&self.services.volumes);
+                let shared = volumes.find(|(_, (name, _))| Some(name) == volume.as_ref());
+                let shared = shared.map(|(volume, (name, sharers))| device::Sharing {
+                    volume,
+                    is_urgent: episode.is_collected_by_another(name, member),
+                    turn: sharers.iter().take_while(|other| **other != index).count() as u16,
+                    is_last: sharers.last() == Some(&index),
+                });
+                let others = episode.members.iter().filter(|other| shared.is_some() && other.name != member.name);
+                let others = others.flat_map(Member::mounts).filter(|other| other.volume == volume);
+                let others_parts = parts(others, MAX_PARTS_BYTES / service.mounts.len());
+                let folder = volume.map(|name| format!("{VOLUMES_FOLDER}/{name}"));
+                device::Mount {
+                    path,
+                    folder,
+                    shared,
+                    others_parts,
+                    subpath,
+                    linked_subpath,
+                    remakes_subpath,
+                    options,
+                    read_only,
+                    copies_image,
+                }
+            };
         let mut mounts = Vec::from_iter(service.mounts.iter().cloned().map(mount));
         // Docker's order. By name, a mount at `/var/run` would follow its link and hide one at `/run/secrets/a`.
         mounts.sort_by_key(|mount| std::path::Path::new(&mount.path).components().count());
-        let hook = |Hook { command, user, working_dir, env }| {
+        let hook = |Hook { command, user, working_dir, env, is_privileged }| {
             let env = env.iter().map(|(name, value)| format!("{name}={value}")).collect();
-            (command, Overrides { user, working_dir, env })
+            (command, Overrides { user, working_dir, env, is_privileged })
         };
         let limits = service.limits.iter().map(|it| (it.resource, [it.soft, it.hard].map(i64::cast_unsigned)));
         let check @ HealthCheck { interval_ns, timeout_ns, start_period_ns, start_interval_ns, retries, .. } =
@@ -92,7 +104,7 @@ impl World {
 
 /// The parts of a volume that these mounts show. If a boot has no room for them, all of it counts.
 fn parts<'a>(mounts: impl Iterator<Item = &'a Mount>, room_bytes: usize) -> Vec<String> {
-    let parts = BTreeSet::from_iter(mounts.map(|mount| plain_path(&mount.subpath)));
+    let parts = BTreeSet::from_iter(mounts.flat_map(Mount::subpaths).map(|subpath| plain_path(subpath)));
     let fit = parts.iter().map(String::len).sum::<usize>() <= room_bytes;
     if fit { parts.into_iter().collect() } else { vec!["/".to_owned()] }
 }
