@@ -480,3 +480,44 @@ def test_the_check_spares_faults_that_others_have_in_force_and_a_fixtures_hold(p
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=1, passed=3)
     result.stdout.fnmatch_lines(["FAILED *::test_bad_own*"])
+
+
+CLEAN_UPS = """
+import pytest, unittest
+
+pytestmark = pytest.mark.episode("e.toml")
+
+@pytest.fixture
+def tidy(cluster):
+    yield cluster
+    cluster.advance(5), cluster.remove()
+
+def test_bad_skip(tidy): tidy.advance(5), pytest.skip()
+def test_skip(tidy): pytest.skip()
+
+@pytest.mark.xfail(raises=KeyError)
+def test_bad_other_error(tidy): tidy.advance(5), {}[0]
+
+class TestCleanUp(unittest.TestCase):
+    @pytest.fixture(autouse=True)
+    def take(self, cluster): self.cluster = cluster
+    def setUp(self): self.addCleanup(self.cluster.remove)
+    def test_bad(self): self.cluster.advance(5)
+    def test_own_removal(self): self.cluster.advance(5), self.cluster.remove()
+
+class TestTearDown(unittest.TestCase):
+    @pytest.fixture(autouse=True)
+    def take(self, cluster): self.cluster = cluster
+    def tearDown(self): self.cluster.advance(5), self.cluster.remove()
+    def test_bad(self): self.cluster.advance(5)
+    def test_sound(self): pass
+"""
+
+
+def test_a_clean_ups_removal_excuses_only_what_came_after_the_body(pytester: pytest.Pytester) -> None:
+    member = "{name = 'm', command = ['sh', '-c', 'sleep 2; false']}"
+    pytester.makefile(".toml", e=f"computing = 'free'\nmember = [{member}]")
+    pytester.makepyfile(CLEAN_UPS)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=2, errors=2, passed=2, skipped=2, xfailed=1)
+    result.stdout.fnmatch_lines(["FAILED *::test_bad*"] * 2 + ["ERROR *::test_bad*"] * 2)

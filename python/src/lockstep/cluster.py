@@ -148,7 +148,7 @@ class Cluster:
     def remove(self) -> None:
         """Ends the cluster and deletes its output, unless that has been done."""
         if watch := self._connection.watches.all.get(self.id):
-            watch.is_over |= not watch.awaits_recovery
+            watch.is_over |= not (watch.awaits_recovery or watch.failed_in_body)
         self._connection.watches.keep_record(self.id)
         self._remove()
 

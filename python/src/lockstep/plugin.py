@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import os
+import unittest
 import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping
 from pathlib import Path
@@ -24,6 +25,7 @@ _FARMS = pytest.StashKey[weakref.WeakSet[Farm]]()
 _HAS_FAILED = pytest.StashKey[bool]()
 # What the check after the test's body raised.
 _FINDING = pytest.StashKey[BaseException]()
+_NO_FAILURES = (pytest.skip.Exception, pytest.xfail.Exception, unittest.SkipTest)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -225,13 +227,30 @@ def _judge(name: str, watch: Watch, is_final: bool) -> None:
         pytest.fail(f"{name} did not pass: {untold.reasons[0]}; {advice}", pytrace=False)
 
 
+def _note_end_of_method(case: unittest.TestCase, watches: Watches) -> None:
+    """A ``TestCase`` cleans up within what pytest takes for its body."""
+    tear_down = case.tearDown
+
+    def note_and_tear_down() -> None:
+        watches.note_end_of_body()
+        tear_down()
+
+    vars(case)["tearDown"] = note_and_tear_down
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
     """A failure of which the test saw no report is the test's own."""
     watches = item.stash.get(_WATCHES, Watches())
+    if isinstance(case := getattr(item, "instance", None), unittest.TestCase):
+        _note_end_of_method(case, watches)
     watches.is_listening = True
     try:
         yield
+    except (Exception, pytest.skip.Exception, pytest.fail.Exception) as error:
+        if isinstance(error, _NO_FAILURES) or item.get_closest_marker("xfail"):
+            watches.note_end_of_body()
+        raise
     finally:
         watches.is_listening = False
     try:

@@ -45,6 +45,8 @@ class Watch:
         self.is_over = False
         self.awaits_recovery = False
         """The check after the test's body has left that to a later one, which no removal spares it."""
+        self.failed_in_body = False
+        """It had gone wrong before a clean-up that comes ahead of its check, so no removal spares it that either."""
         self._read, self._past = read, past
         self._last: Findings | LockstepError | None = None
         self.copies: dict[str, Findings] = {}
@@ -68,6 +70,13 @@ class Watch:
                 self._last = Findings(self._read(is_last=True))
             except LockstepError as error:
                 self._last = error
+
+    def note_end_of_body(self) -> None:
+        if not self.is_over:
+            self.failed_in_body = True
+            with contextlib.suppress(LockstepError):
+                found = self.untold(is_final=False)
+                self.failed_in_body = bool(found.broken or found.reasons)
 
     def await_recovery(self) -> None:
         """Makes a check that was put off, before a teardown goes on to stop things. Only a failure is kept."""
@@ -130,6 +139,10 @@ class Watches:
                 while watch := pickle.load(kept):
                     self.all.setdefault(watch.id, watch).take_in(watch)
         return self.all.copy()
+
+    def note_end_of_body(self) -> None:
+        for watch in self.gather().values() if self.is_listening else []:
+            watch.note_end_of_body()
 
     def close(self) -> None:
         if self._from_children:
