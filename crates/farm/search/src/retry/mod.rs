@@ -179,7 +179,7 @@ impl Retry {
     fn wants_trial(&self) -> bool {
         let ([least, most], pairs) = (self.runs, self.trials_begun / 2);
         let before = &self.sides[0].rate;
-        let may_tell = || self.status().conclusion == Conclusion::TooSeldom && before.no_verdict < before.passed;
+        let may_tell = || self.so_far().conclusion == Conclusion::TooSeldom && before.no_verdict < before.passed;
         self.trials_begun % 2 == 1 || pairs < least || pairs < most && may_tell()
     }
 
@@ -388,6 +388,19 @@ impl Retry {
     }
 
     pub fn status(&self) -> Retried {
+        let mut status = self.so_far();
+        // The new programs' trials take longer. If those that are left could tell, the old programs are not to blame.
+        let left = self.trials.keys().filter(|number| *number % 2 == 1).count() as u32;
+        let at_best = Rate { passed: status.after.passed + left, ..Rate::default() };
+        let could_tell = |after| chance_of_so_few(&status.before, after) <= SIGNIFICANCE + ROUNDING;
+        if status.conclusion == Conclusion::TooSeldom && could_tell(&at_best) && !could_tell(&status.after) {
+            (status.conclusion, status.after.no_verdict_reason) = (Conclusion::NoVerdict, None);
+        }
+        status
+    }
+
+    /// What the trials that have ended come to.
+    fn so_far(&self) -> Retried {
         let [old, new] = &self.sides;
         let (before, mut after) = (old.rate.clone(), new.rate.clone());
         // Another failure may have come in its place, unless the two have been seen together.

@@ -199,3 +199,21 @@ fn a_fault_that_now_and_then_does_nothing_before_and_after_hides_no_fix() {
         assert_eq!(retry(missing(BROKEN, before), missing(MENDED, after)).conclusion, conclusion);
     }
 }
+
+#[test]
+fn a_retry_whose_new_programs_have_yet_to_end_does_not_blame_the_old() {
+    let old = Episode { sweeps: Vec::new(), branches: Vec::new(), ..episode("") };
+    let new = Episode { limit_ns: old.limit_ns + 1, ..old.clone() };
+    let mut record = MENDED.run(&old);
+    record.end(Cause::Exited, "lost");
+    for (runs, conclusion) in [(1, Conclusion::TooSeldom), (5, Conclusion::NoVerdict)] {
+        let settings = RetrySettings { failure: None, record: record.clone(), runs: Some(runs) };
+        let mut search = Farm::new(new.clone(), Goal::Retry, 100, 1).search.retrying(&old, &new, &settings);
+        let jobs = Vec::from_iter(std::iter::from_fn(|| search.next(Duration::ZERO)));
+        for (number, _) in jobs.iter().filter(|(_, job)| job.episode.limit_ns == old.limit_ns) {
+            search.hear(Duration::ZERO, *number, None, ClusterId((*number).into()), &record);
+        }
+        let retried = search.status(Duration::from_secs(100)).retry.unwrap();
+        assert_eq!((retried.before.failed, retried.after.runs(), retried.conclusion), (runs, 0, conclusion));
+    }
+}
