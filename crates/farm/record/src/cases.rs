@@ -140,6 +140,8 @@ fn parse(xml: impl BufRead, cases: &mut Vec<Case>) {
     reader.config_mut().expand_empty_elements = true;
     // The open case, and the message and text of its open failure.
     let (mut case, mut failure) = (Case::default(), None::<(String, String)>);
+    // The last case that was skipped is a `todo` test of Node.js.
+    let mut may_fail = false;
     while cases.len() < MAX_TESTS {
         buffer.clear();
         let mut text = None;
@@ -151,8 +153,10 @@ fn parse(xml: impl BufRead, cases: &mut Vec<Case>) {
                     let name = attribute(&element, "name").unwrap_or_default();
                     case = Case { class: attribute(&element, "classname"), name, status: Status::Passed };
                 }
-                b"skipped" if case.status == Status::Passed => case.status = Status::Skipped,
-                b"failure" | b"error" => {
+                b"skipped" if case.status == Status::Passed => {
+                    (case.status, may_fail) = (Status::Skipped, attribute(&element, "type").as_deref() == Some("todo"));
+                }
+                b"failure" | b"error" if !(may_fail && case.status == Status::Skipped) => {
                     // Each of its subtests may have one.
                     cases.extend(matches!(case.status, Status::Failed(..)).then(|| case.clone()));
                     failure = Some((attribute(&element, "message").unwrap_or_default(), String::new()));
@@ -224,6 +228,14 @@ mod tests {
             "<testsuite><testcase name='puts' classname='KvTest'><error><![CDATA[java.lang.NullPointerException
 \tat KvTest.puts(KvTest.java:7)]]></error><system-out>noise</system-out></testcase></testsuite>";
         assert_eq!(shown(of_maven), ["KvTest.puts | java.lang.NullPointerException | KvTest.java:7"]);
+    }
+
+    #[test]
+    fn only_a_todo_test_may_fail() {
+        let xml = "<testsuite><testcase name='a'><skipped type='todo'/><failure message='no'/></testcase>
+            <testcase name='b'><failure message='lost'/></testcase>
+            <testcase name='c'><skipped/><error message='torn'/></testcase></testsuite>";
+        assert_eq!(shown(xml), ["a Skipped", "b | lost | ", "c | torn | "]);
     }
 
     fn folder_with(file: &[u8]) -> tempfile::TempDir {

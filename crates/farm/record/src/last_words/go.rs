@@ -110,6 +110,9 @@ impl Go {
             *ending = Ending::default();
             return Read::Failure;
         }
+        if let Some(own) = self.open.get_mut(package).filter(|it| it.is_whole && it.goes_on_with(line)) {
+            own.is_whole = false;
+        }
         // A test binary that is run by itself names no package.
         let begins = line.starts_with("=== RUN ") || line.starts_with("--- FAIL: ");
         if begins && let Some(whole) = self.open.get_mut(package).filter(|it| it.is_whole).map(std::mem::take) {
@@ -221,6 +224,17 @@ impl Package {
             self.has_said_more = !is_summary(line);
         }
         Read::Other
+    }
+
+    /// Whether a line is about a test that is running. A `PASS` or `FAIL` before it was then that test's own output.
+    fn goes_on_with(&self, line: &str) -> bool {
+        let name = match line.strip_prefix("=== ").and_then(|rest| rest.split_once(' ')) {
+            Some(("RUN", name)) => name.split_once('/').map(|(parent, _)| parent),
+            Some((_, name)) => Some(name),
+            None => result(line).map(|(.., name)| name),
+        };
+        let top = name.and_then(|name| self.latest.get(name.trim().split('/').next()?));
+        top.is_some_and(|test| self.tests[*test].state == State::Running)
     }
 
     /// Changes the state of a test's run that has not ended, or else of a new one.

@@ -360,7 +360,13 @@ impl Runners {
 
     /// Its closing list gives each test's place before its name.
     fn node(&mut self, line: &str) -> Option<String> {
-        let (test, _) = line.strip_prefix("✖ ").filter(|_| self.previous.starts_with("test at "))?.rsplit_once(" (")?;
+        let title = line.strip_prefix("✖ ").filter(|_| self.previous.starts_with("test at "))?;
+        // A `todo` test has its reason after its time, and may fail.
+        if title.contains("ms) # ") {
+            self.close();
+            return None;
+        }
+        let (test, _) = title.rsplit_once(" (")?;
         self.open_trace(test)
     }
 }

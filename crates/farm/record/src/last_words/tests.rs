@@ -511,3 +511,40 @@ fn a_pool_of_threads_crowds_out_no_other_panic() {
         assert_eq!(said.matches("missed").count() == 1, is_value, "{said}");
     }
 }
+
+#[test]
+fn a_go_test_that_prints_pass_or_fail_ends_no_package() {
+    let statuses = |output: &str| {
+        let mut words = LastWords::default();
+        output.lines().for_each(|text| words.add(&Line { at_ns: 0, stream: Stream::Stdout, text: text.into() }));
+        let show =
+            |it: crate::cases::Case| format!("{} {:?}", it.name, it.status).split('(').next().unwrap().to_owned();
+        Vec::from_iter(words.finish().go_cases.into_iter().map(show))
+    };
+    let cases: [(_, &[&str]); 4] = [
+        (
+            "=== RUN   T\nPASS\n=== RUN   T/a\n--- PASS: T (0s)\n    --- PASS: T/a (0s)\nPASS",
+            &["T Passed", "T/a Passed"],
+        ),
+        ("=== RUN   T\nFAIL\n--- FAIL: T (0s)\nFAIL", &["T Failed"]),
+        (
+            "=== RUN   T\nPASS\n=== PAUSE T\n=== RUN   U\n--- PASS: U (0s)\n=== CONT  T\n--- PASS: T (0s)",
+            &["T Passed", "U Passed"],
+        ),
+        ("=== RUN   T\nFAIL\n=== RUN   T\n--- PASS: T (0s)\nPASS", &["T Unfinished", "T Passed"]),
+    ];
+    for (output, expected) in cases {
+        assert_eq!(statuses(output), expected);
+    }
+}
+
+#[test]
+fn a_todo_test_of_node_is_no_failure() {
+    let report = |name: &str, mark: &str| {
+        format!("test at a.test.js:1:1\n✖ {name} (1.4ms){mark}\n  Error: {name}\n      at f (/a.test.js:1:9)\n\n")
+    };
+    let (real, todo) = (report("real", ""), report("later", " # soon (really)"));
+    for output in [format!("{real}{todo}"), format!("{todo}{real}")] {
+        assert_eq!(read(output.lines()), read(real.lines()));
+    }
+}
