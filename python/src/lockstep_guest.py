@@ -17,7 +17,7 @@ import weakref
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Generator, Hashable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, NoReturn, TypeVar, cast
 
 __all__ = ["History", "branch", "exec", "fault", "say", "sleep_until", "wait_for"]
 
@@ -130,6 +130,12 @@ class History:
         self._is_stray = bool(processes and getattr(processes.current_process(), "_inheriting", False))
         with _lock:
             _histories.add(self)
+
+    def __copy__(self) -> History:
+        return self
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"nobody would check a copy of {self._name}; let forked processes inherit it")
 
     def write(self, key: Hashable, value: object, do: Callable[[], T]) -> T:
         action = _frozen({"write": value})

@@ -52,6 +52,8 @@ BROKEN = "linearizable"
         ("in_child('fork'); h.read_all(dict)", BROKEN),
         ("in_child('spawn'); h.read_all(dict)", "was not forked"),
         ("in_child('forkserver'); h.read_all(dict)", "was not forked"),
+        ("import pickle; pickle.dumps(h)", "exited with 1"),
+        ("import copy; g = copy.copy(h); in_child('fork'); g.read_all(dict)", BROKEN),
         ("fault(clock={'member': 'm', 'ahead': '1s', 'drift': None}, optional=None)", None),
     ],
 )
