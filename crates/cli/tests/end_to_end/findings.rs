@@ -210,6 +210,7 @@ fn a_time_out_is_raised_far_enough_only_if_no_delay_may_reach_it() {
     let farm = Farm::up(1);
     let episode = r#"computing = 'free'
         seed = 1
+        date = '2027-01-05T12:00:00Z'
         vars = { ms = 20 }
         member = [{ name = 'm', verdict = true, command = ['bash', '-c',
             'sleep 5; echo > /f; t=$(date +%s%3N); sync /f; (($(date +%s%3N) - t < {ms})) && sleep 9'] }]
@@ -226,6 +227,7 @@ fn a_sweep_keeps_no_written_branch_from_a_retry() {
     let farm = Farm::up(1);
     let episode = r#"computing = 'free'
         seed = 1
+        date = '2027-01-05T12:00:00Z'
         vars = { most = 5 }
         fork_at = '2s'
         fault = [{ at = '1s', disk = { member = 'm', full = true } }]
@@ -246,6 +248,7 @@ fn a_written_fault_that_was_shrunk_beside_a_drawn_one_is_retried_as_written() {
     // It fails if its disk is full when it wakes from too long a freeze.
     let episode = r#"computing = 'free'
         seed = 1
+        date = '2027-01-05T12:00:00Z'
         vars = { most = 5 }
         fork_at = '12s'
         fault = [{ at = '10s', disk = { member = 'm', full = true } }, { at = '70s', disk = { member = 'm' } }]
@@ -264,6 +267,7 @@ fn faults_that_came_after_a_failure_are_retried_too() {
     let farm = Farm::up(1);
     let episode = r#"computing = 'free'
         seed = 1
+        date = '2027-01-05T12:00:00Z'
         vars = { most = 5 }
         fault = [{ at = '1s', disk = { member = 'm', full = true } }, { at = '9s', disk = { member = 'm' } },
             { at = '15s', disk = { member = 'm', full = true } }, { at = '45s', disk = { member = 'm' } }]
