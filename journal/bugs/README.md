@@ -103,6 +103,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [checker-orders-overlapping-calls](checker-orders-overlapping-calls.md) | The record's checker ordered overlapping calls by their start | mended |
 | [clashing-claims-leave-a-hole-in-the-log](clashing-claims-leave-a-hole-in-the-log.md) | A claim that S3 kept answering with 409 could leave a hole in the log | mended |
+| [clean-ups-remove-hides-a-crash](clean-ups-remove-hides-a-crash.md) | A clean-up's `remove()` hid a crash from pytest | mended |
 | [cleaned-agent-cache-changes-verdicts](cleaned-agent-cache-changes-verdicts.md) | A cleaner of caches changes verdicts | mended |
 | [cleaned-shelf-gives-member-missing-files](cleaned-shelf-gives-member-missing-files.md) | A partly cleaned shelf gave a member missing files | mended |
 | [cleaner-during-a-download-is-sealed-in](cleaner-during-a-download-is-sealed-in.md) | What a cleaner takes during a download is sealed as whole | mended |
@@ -180,7 +181,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cut-off-leader-is-never-replaced-on-a-distant-store](cut-off-leader-is-never-replaced-on-a-distant-store.md) | A leader that was cut off was never replaced on a distant store | mended |
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | mended |
 | [cut-off-leader-with-a-local-agent-loses-every-other-host](cut-off-leader-with-a-local-agent-loses-every-other-host.md) | A leader that was cut off with an agent of its own lost every other host | mended |
-| [cut-off-leader-with-an-agent-in-a-container-loses-every-other-host](cut-off-leader-with-an-agent-in-a-container-loses-every-other-host.md) | A cut-off leader with an agent in a container loses every other host | open |
+| [cut-off-leader-with-an-agent-in-a-container-loses-every-other-host](cut-off-leader-with-an-agent-in-a-container-loses-every-other-host.md) | A cut-off leader with an agent in a container loses every other host | mended |
 | [dead-exec-caller-holds-cluster-for-ever](dead-exec-caller-holds-cluster-for-ever.md) | A dead caller with unread input held its cluster for ever | mended |
 | [dead-python-keeps-its-tied-batch-and-its-hold](dead-python-keeps-its-tied-batch-and-its-hold.md) | A dead Python kept its tied batch and its hold | mended |
 | [deadlock-on-a-shared-volume-hangs](deadlock-on-a-shared-volume-hangs.md) | A deadlock on a shared volume hung | mended |
@@ -298,6 +299,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
 | [false-assertion-through-a-fifo-passes](false-assertion-through-a-fifo-passes.md) | A false assertion passed if `sdk.jsonl` was a FIFO, a device or a link to `/dev/stdout` | mended |
 | [false-assertion-through-a-symlink-passes](false-assertion-through-a-symlink-passes.md) | A false assertion passes if `sdk.jsonl` is a link to another name | mended |
+| [far-link-that-a-job-turns-is-mounted-old](far-link-that-a-job-turns-is-mounted-old.md) | A far link that a job turns is mounted as it was | open |
 | [farewell-line-splits-one-cause](farewell-line-splits-one-cause.md) | A farewell that only sometimes came split one cause | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
@@ -384,6 +386,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | mended |
 | [go-program-under-su-loses-its-assertions](go-program-under-su-loses-its-assertions.md) | A static Go program lost its assertions in a clean environment | mended |
 | [go-sdk-without-cgo-fails-at-boot](go-sdk-without-cgo-fails-at-boot.md) | The Go SDK without cgo failed every episode at its boot | mended |
+| [go-test-that-prints-pass-never-ends](go-test-that-prints-pass-never-ends.md) | A Go test that printed PASS was said never to have ended | mended |
 | [go-tests-log-line-is-a-failure-that-spoils-retry](go-tests-log-line-is-a-failure-that-spoils-retry.md) | A Go test's log line made `retry` say `still_fails` of a true fix | mended |
 | [go-tests-log-line-is-listed-as-a-failure](go-tests-log-line-is-listed-as-a-failure.md) | A Go test's log line is listed as a failure | open |
 | [go-tests-of-one-name-in-two-packages-are-merged](go-tests-of-one-name-in-two-packages-are-merged.md) | Go tests of one name in two packages were one failure | mended |
@@ -405,6 +408,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
 | [help-for-common-slips-misleads](help-for-common-slips-misleads.md) | The help for slips in an episode file named Rust types, or pointed the wrong way | mended |
 | [history-misjudges-enum-keys-async-calls-and-large-floats](history-misjudges-enum-keys-async-calls-and-large-floats.md) | `History` recorded something else than the driver did | mended |
+| [history-that-is-handed-to-a-worker-loses-its-operations](history-that-is-handed-to-a-worker-loses-its-operations.md) | A history that was handed to a worker lost its operations | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
 | [hold-beside-a-command-stands-still](hold-beside-a-command-stands-still.md) | A hold stood still once another caller's command had ended | mended |
 | [hold-hangs-with-sigchld-blocked](hold-hangs-with-sigchld-blocked.md) | `hold` never ended if its parent had blocked `SIGCHLD` | mended |
@@ -524,7 +528,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [light-group-lets-nappers-stall-their-own](light-group-lets-nappers-stall-their-own.md) | A light group let nappers stall the threads of their own group | mended |
 | [light-group-takes-a-heavy-groups-cpus](light-group-takes-a-heavy-groups-cpus.md) | With several CPUs, a light group took a heavy group's | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
-| [link-that-a-job-turns-is-mounted-old](link-that-a-job-turns-is-mounted-old.md) | A link that a job turns is mounted as it was | open |
+| [link-that-a-job-turns-is-mounted-old](link-that-a-job-turns-is-mounted-old.md) | A link that a job turned was mounted as it was | mended |
 | [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differed from its file | mended |
 | [links-alias-leads-to-another-services-target](links-alias-leads-to-another-services-target.md) | A link's alias led to another service's target | mended |
 | [list-over-several-lines-is-refused](list-over-several-lines-is-refused.md) | A list over several lines was refused as not YAML | mended |
@@ -633,7 +637,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [operator-cannot-fork-a-teams-cluster](operator-cannot-fork-a-teams-cluster.md) | The operator could not keep a fork of a team's cluster | mended |
 | [operators-batch-for-a-team-is-called-damaged](operators-batch-for-a-team-is-called-damaged.md) | The operator's batch for a team was called damaged | mended |
 | [operators-open-requests-stop-every-teams-runs](operators-open-requests-stop-every-teams-runs.md) | The operator's open requests stopped every team's runs | mended |
-| [optional-breaks-a-quoted-process-or-path](optional-breaks-a-quoted-process-or-path.md) | `optional` breaks a quoted process or path | open |
+| [optional-breaks-a-quoted-process-or-path](optional-breaks-a-quoted-process-or-path.md) | `optional` broke a quoted process or path | mended |
 | [orders-say-that-a-starting-cluster-has-ended](orders-say-that-a-starting-cluster-has-ended.md) | Orders said that a starting cluster had ended | mended |
 | [other-assert-of-an-edited-driver-is-not-new](other-assert-of-an-edited-driver-is-not-new.md) | Another bare assertion of an edited program is not new | open |
 | [other-assert-of-an-unchanged-driver-is-not-new](other-assert-of-an-unchanged-driver-is-not-new.md) | Another bare assertion of one file was not new | mended |
@@ -656,7 +660,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
 | [own-exit-soon-after-a-term-is-excused](own-exit-soon-after-a-term-is-excused.md) | A command's own exit soon after a `TERM` is excused | open |
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
-| [owners-leases-stand-still-on-a-healthy-local-agent](owners-leases-stand-still-on-a-healthy-local-agent.md) | Owners' leases stand still on a healthy local agent | open |
+| [owners-leases-stand-still-on-a-healthy-local-agent](owners-leases-stand-still-on-a-healthy-local-agent.md) | Owners' leases stand still on a healthy local agent | mended |
 | [package-upgrade-leaves-controllers-down](package-upgrade-leaves-controllers-down.md) | Upgrading the package left the other controllers down | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [page-search-misses-text-in-a-long-line](page-search-misses-text-in-a-long-line.md) | The page's search missed text in a long line | mended |
@@ -688,7 +692,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [populate-of-a-large-file-stops-short-and-says-done](populate-of-a-large-file-stops-short-and-says-done.md) | A call to populate a large file stopped short, and said that it was done | mended |
 | [port-bound-after-a-refusal-is-lost](port-bound-after-a-refusal-is-lost.md) | A port that was bound after a refused `connect` was lost | mended |
 | [posix-timer-loses-its-phase](posix-timer-loses-its-phase.md) | A periodic absolute timer lost its phase | mended |
-| [post-start-hooks-output-is-dropped](post-start-hooks-output-is-dropped.md) | A `post_start` hook's output is dropped | open |
+| [post-start-hooks-output-is-dropped](post-start-hooks-output-is-dropped.md) | A `post_start` hook's output was dropped | mended |
 | [post-start-runs-again-at-each-restart](post-start-runs-again-at-each-restart.md) | `post_start` hooks ran again at each restart | mended |
 | [power-loss-after-a-freeze-spares-a-shared-volume-and-passes](power-loss-after-a-freeze-spares-a-shared-volume-and-passes.md) | A power loss after a freeze spared a shared volume, and passed | mended |
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
@@ -698,7 +702,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [private-mapping-differs-after-a-fork](private-mapping-differs-after-a-fork.md) | A private mapping once showed other data after a fork of the cluster | mended |
 | [private-mapping-keeps-truncated-bytes](private-mapping-keeps-truncated-bytes.md) | A private mapping kept truncated bytes for good | mended |
 | [private-mapping-misses-shared-stores](private-mapping-misses-shared-stores.md) | A private mapping missed stores through a shared one | mended |
-| [privileged-hook-has-no-privilege](privileged-hook-has-no-privilege.md) | A privileged hook has no privilege | open |
+| [privileged-hook-has-no-privilege](privileged-hook-has-no-privilege.md) | A privileged hook had no privilege | mended |
 | [probe-passes-s3-that-lets-racing-writers-win](probe-passes-s3-that-lets-racing-writers-win.md) | The probe passed S3 servers that let racing writers both win | mended |
 | [probes-of-s3-are-left-behind](probes-of-s3-are-left-behind.md) | The probes of S3 left objects behind | mended |
 | [proc-and-cgroups-lack-figures](proc-and-cgroups-lack-figures.md) | `/proc` and control groups lacked figures that programs read | mended |
@@ -809,10 +813,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [removed-cluster-comes-back-from-a-backup-before-an-upgrade](removed-cluster-comes-back-from-a-backup-before-an-upgrade.md) | A removed cluster came back from a backup before an upgrade | mended |
 | [removed-cluster-comes-back-with-its-backups-mark](removed-cluster-comes-back-with-its-backups-mark.md) | A removed cluster came back with its backup's mark | mended |
 | [removed-parts-folder-comes-back](removed-parts-folder-comes-back.md) | A removed part's folder could come back | mended |
-| [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount is not made again | open |
+| [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount was not made again | mended |
 | [removed-trunk-boots-again-after-a-change-of-leader](removed-trunk-boots-again-after-a-change-of-leader.md) | A removed trunk booted again after a change of leader | mended |
 | [repeated-deletion-spoils-a-restore](repeated-deletion-spoils-a-restore.md) | A repeated deletion spoilt a restore | mended |
 | [repeated-deletion-takes-a-later-copys-results](repeated-deletion-takes-a-later-copys-results.md) | A repeated deletion took a later copy's results | mended |
+| [repeated-drain-forgets-its-failed-clusters](repeated-drain-forgets-its-failed-clusters.md) | A repeated drain forgot its failed clusters | mended |
 | [repeated-resume-undoes-a-later-pause](repeated-resume-undoes-a-later-pause.md) | A repeated `resume` undid a later `pause` | mended |
 | [replaced-etc-file-stays-old](replaced-etc-file-stays-old.md) | Guests kept an old `/etc/passwd` and `ld.so.cache` until the agent restarted | mended |
 | [replaced-late-member-takes-a-turn](replaced-late-member-takes-a-turn.md) | A kept trunk's dropped guest took its replacement's turn | mended |
@@ -891,12 +896,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-makes-one-power-loss-a-rolling-restart](retry-makes-one-power-loss-a-rolling-restart.md) | `retry` made one power loss a rolling restart | mended |
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
-| [retry-never-undoes-a-trunks-later-fault](retry-never-undoes-a-trunks-later-fault.md) | `retry` never undoes a trunk's later fault | open |
+| [retry-never-undoes-a-trunks-later-fault](retry-never-undoes-a-trunks-later-fault.md) | `retry` never undid a trunk's later fault | mended |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
-| [retry-of-a-drawn-fault-skips-the-files-later-ones](retry-of-a-drawn-fault-skips-the-files-later-ones.md) | `retry` of a drawn fault skips the file's later ones | open |
-| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never heals | open |
+| [retry-of-a-drawn-fault-skips-the-files-later-ones](retry-of-a-drawn-fault-skips-the-files-later-ones.md) | `retry` of a drawn fault skipped the file's later ones | mended |
+| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never healed | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
+| [retry-out-of-time-blames-the-old-programs](retry-out-of-time-blames-the-old-programs.md) | A retry that ran out of time blamed the old programs | mended |
 | [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` ran a trunk's faults without their branch | mended |
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
@@ -907,7 +913,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | mended |
 | [retry-says-fixed-though-a-later-written-fault-still-fails](retry-says-fixed-though-a-later-written-fault-still-fails.md) | `retry` said `fixed` though a later fault of the file still failed | mended |
 | [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
-| [retry-says-fixed-when-shrink-dropped-the-written-fault](retry-says-fixed-when-shrink-dropped-the-written-fault.md) | `retry` says `fixed` when `shrink` has dropped the file's own fault | open |
+| [retry-says-fixed-when-shrink-dropped-the-written-fault](retry-says-fixed-when-shrink-dropped-the-written-fault.md) | `retry` said `fixed` when `shrink` had dropped the file's own fault | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
@@ -1083,6 +1089,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stalled-downloads-fill-an-agents-disk](stalled-downloads-fill-an-agents-disk.md) | One team's stalled downloads filled an agent's disk | mended |
 | [stalled-leader-behind-a-balancer-hangs-commands](stalled-leader-behind-a-balancer-hangs-commands.md) | A leader that stalled behind a balancer hung commands | mended |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
+| [stalled-leader-uses-up-a-drains-deadline](stalled-leader-uses-up-a-drains-deadline.md) | A leader that stalled used up a drain's deadline | mended |
 | [stalled-readers-get-a-tcp-sender-killed-for-memory](stalled-readers-get-a-tcp-sender-killed-for-memory.md) | Stalled readers got a TCP sender killed for memory | mended |
 | [stalled-reply-is-warped-over](stalled-reply-is-warped-over.md) | A reply that stalled was warped over on the way to an `--until` | mended |
 | [stalled-restore-wakes-and-drops-later-work](stalled-restore-wakes-and-drops-later-work.md) | A stalled restore woke and dropped later work | mended |
@@ -1094,7 +1101,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blamed its caller if the only host that fitted was drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
 | [start-gives-up-at-a-restart-of-the-leader](start-gives-up-at-a-restart-of-the-leader.md) | `start` gives up at a restart of the leader | open |
-| [start-hangs-on-a-dead-host-beside-an-idle-local-agent](start-hangs-on-a-dead-host-beside-an-idle-local-agent.md) | `start` hangs on a dead host beside an idle local agent | open |
+| [start-hangs-on-a-dead-host-beside-an-idle-local-agent](start-hangs-on-a-dead-host-beside-an-idle-local-agent.md) | `start` hangs on a dead host beside an idle local agent | mended |
 | [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | mended |
 | [started-cluster-passes-though-a-freeze-kept-a-member-from-running](started-cluster-passes-though-a-freeze-kept-a-member-from-running.md) | A started cluster passed though a freeze had kept a member from running | mended |
 | [starting-anew-before-a-restore-brings-a-revoked-token-back](starting-anew-before-a-restore-brings-a-revoked-token-back.md) | Starting anew before a restore brought a revoked token back | mended |
@@ -1162,6 +1169,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [timers-of-a-frozen-member-disagree-about-its-date](timers-of-a-frozen-member-disagree-about-its-date.md) | A frozen member's timers for one date disagreed | mended |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [tmpfs-outlasts-a-restart-of-its-service](tmpfs-outlasts-a-restart-of-its-service.md) | A tmpfs outlasted a restart of its service | mended |
+| [todo-test-of-node-is-a-failure](todo-test-of-node-is-a-failure.md) | A todo test of Node.js was a failure | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | mended |
 | [trial-restore-is-later-taken-for-the-farm](trial-restore-is-later-taken-for-the-farm.md) | A trial of a restore was later taken for the farm | mended |
