@@ -3,6 +3,7 @@
 use crate::support::{
     Scratch,
     members::{member, on_one_host_and_on, verdict_member},
+    programs::program_episode,
 };
 
 /// Puts a web server in a namespace behind a bridge, and routes to that of the other member.
@@ -49,4 +50,10 @@ fn a_replay_has_the_same_kills_and_delays_for_memory() {
     let said = scratch.stdout("episode", "guest");
     assert!(said.starts_with("ended with 137\nended with 137\noom_kill 2\n") && !said.contains("high 0"), "{said}");
     scratch.lockstep(&["replay", "out/episode", "--out", "again"]).exits(0);
+}
+
+#[test]
+fn a_groups_limits_on_memory_end_with_their_cause() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/passing_limits.c", &[]).run(&program_episode("1h", &[]), &[]).ok();
 }

@@ -127,6 +127,26 @@ fn a_branch_replays_through_its_fork() {
     scratch.check_replay("episode.b", &["--spread", "2"]);
 }
 
+/// Runs a program that sleeps over a fork, checks a branch's replay, and gives what that branch printed.
+fn printed_by_a_replayed_branch(source: &str) -> String {
+    let episode =
+        format!("fork_at = '1m'\nbranch = [{{ name = 'a' }}, {{ name = 'b' }}]\n{}", program_episode("1h", &[]));
+    let scratch = Scratch::new();
+    scratch.compile(source, &[]).run(&episode, &[]).ok();
+    scratch.check_replay("episode.a", &[]);
+    scratch.stdout("episode.a", "guest")
+}
+
+#[test]
+fn a_faults_error_code_is_the_same_in_a_branch_and_its_replay() {
+    assert_eq!(printed_by_a_replayed_branch("programs/error_codes.c"), "read-only 7\nclosed 6\n");
+}
+
+#[test]
+fn a_mapping_that_a_parent_had_partly_locked_is_the_same_in_a_branch_and_its_replay() {
+    assert_eq!(printed_by_a_replayed_branch("programs/partly_locked.c").matches("/tmp/mapped").count(), 1);
+}
+
 #[test]
 fn runs_that_end_in_other_ways_replay_too() {
     let spinner = verdict_member("spinner", &["sh", "-c", "while :; do :; done"]);

@@ -23,7 +23,7 @@ use lockstep_platform::meter;
 const LONGEST_LAP_NS: u64 = 25_000_000;
 /// Linux's delay for each batch of pages that is taken above `memory.high`.
 const BATCH_BYTES: u64 = 64 * PAGE as u64;
-const MAX_DELAY_NS: u128 = 2_000_000_000;
+const MAX_DELAY_NS: u64 = 2_000_000_000;
 
 /// The groups whose files have given pages back. That can happen under any borrow, so they are measured after the call.
 static SHRUNK: Global<RefCell<Vec<Weak<Cgroup>>>> = Global::new(RefCell::new(Vec::new()));
@@ -60,6 +60,7 @@ pub(super) enum Occasion {
     Setting,
     Growth,
     Return,
+    Allocation,
 }
 
 #[derive(Default)]
@@ -147,8 +148,9 @@ pub(super) fn enforce(thread: &Thread, occasion: Occasion) {
         {
             group.note(Event::High);
             let deadline_ns = clock::now() + delay_ns;
-            while clock::now() < deadline_ns && !thread.is_ending() {
-                sched::block_uninterruptibly(deadline_ns);
+            let is_raised = || group.memory.settings().high.is_none_or(|latest| latest > high);
+            while clock::now() < deadline_ns && !thread.is_ending() && !is_raised() {
+                sched::block_uninterruptibly(deadline_ns.min(clock::now() + MAX_DELAY_NS));
             }
         }
     }
@@ -166,7 +168,7 @@ pub fn measure_shrunk_groups() {
 fn delay_ns(high: u64, excess: u64, grown: u64) -> u64 {
     let (high, excess) = (u128::from(high.max(1)), u128::from(excess));
     let per_batch_ns = (64_000_000_000 * excess / high).saturating_mul(excess) / high;
-    (per_batch_ns.min(MAX_DELAY_NS) * u128::from(grown) / u128::from(BATCH_BYTES)) as u64
+    (per_batch_ns.min(MAX_DELAY_NS.into()) * u128::from(grown) / u128::from(BATCH_BYTES)) as u64
 }
 
 impl Cgroup {
@@ -180,8 +182,11 @@ impl Cgroup {
         self.memory.settings.set(settings);
         self.review_bounds();
         self.doubt_memory();
-        if settings.max.is_some() {
-            self.kill_down_to_max(&process::current(), Occasion::Setting, &HostTime::new(meter::host_now_ns));
+        if self.memory.lowest_limit().is_some() {
+            let used =
+                self.kill_down_to_max(&process::current(), Occasion::Setting, &HostTime::new(meter::host_now_ns));
+            // What it holds already is no growth.
+            self.memory.excess_bytes.set(used.zip(settings.high).map_or(0, |(used, high)| used.saturating_sub(high)));
         }
     }
 
@@ -222,7 +227,9 @@ impl Cgroup {
     /// Kills until the group is within `memory.max`. Gives what it then uses, if that was measured.
     fn kill_down_to_max(self: &Rc<Self>, thread: &Thread, occasion: Occasion, host_ns: &HostTime) -> Option<u64> {
         let mut used = None;
-        while let Some(pid) = sched::sighted(|| self.watcher(thread, occasion), || self.look(host_ns, &mut used))
+        let is_undone = || matches!(occasion, Occasion::Allocation) && thread.is_ending();
+        while !is_undone()
+            && let Some(pid) = sched::sighted(|| self.watcher(thread, occasion), || self.look(host_ns, &mut used))
             && let Some(victim) = process::find(pid as u32)
         {
             machine::notice(&format!(
@@ -233,7 +240,7 @@ impl Cgroup {
             ));
             self.kill_for_memory(&victim);
             // The limit held when another thread last ran, so only this one has grown past it.
-            if !matches!(occasion, Occasion::Setting) && Rc::ptr_eq(&victim, &thread.process) {
+            if !matches!(occasion, Occasion::Setting | Occasion::Allocation) && Rc::ptr_eq(&victim, &thread.process) {
                 self.excuse_overshoot(&victim, u64::MAX);
             }
         }

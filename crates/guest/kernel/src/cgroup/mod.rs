@@ -144,6 +144,14 @@ pub fn enforce_after_call(thread: &Thread) {
     }
 }
 
+/// The same once a call has set pages aside. It says whether that killed the thread, and the call must then give them back.
+pub fn dies_of_allocation(thread: &Thread) -> bool {
+    if has_memory_limit(thread) {
+        memory::enforce(thread, memory::Occasion::Allocation);
+    }
+    thread.is_ending()
+}
+
 #[inline]
 fn has_memory_limit(thread: &Thread) -> bool {
     thread.task.cgroup.borrow().as_ref().is_some_and(|group| group.bounds.borrow().limits_memory.is_some())

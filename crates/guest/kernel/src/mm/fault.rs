@@ -8,6 +8,7 @@ use lockstep_platform::{Fault, HostError, host_failed, meter};
 
 pub(super) const PAGE_FAULT: u64 = 14;
 /// Bits of a page fault's error code.
+const IS_PRESENT: u64 = 1;
 pub const IS_WRITE: u64 = 1 << 1;
 pub const IS_FETCH: u64 = 1 << 4;
 
@@ -23,6 +24,18 @@ impl Region {
 
 pub(super) fn bus_error(fault: Fault) -> Fault {
     Fault { signal: SIGBUS, code: BUS_ADRERR as i32, trap_number: PAGE_FAULT, ..fault }
+}
+
+/// A fault as a program sees it. Which pages the host has mapped differs between a fork and its replay,
+/// so a page counts as present if the program may use it in some way.
+pub fn shown_fault(fault: Fault) -> Fault {
+    // Above a program's half of the addresses, Linux always says that it is.
+    if fault.trap_number != PAGE_FAULT || fault.address.cast_signed() < 0 {
+        return fault;
+    }
+    let region = AddressSpace::current().region_at(fault.address as usize);
+    let is_present = fault.signal == SIGSEGV && region.is_some_and(|region| region.protection != PROT_NONE);
+    Fault { error_code: fault.error_code & !IS_PRESENT | u64::from(is_present), ..fault }
 }
 
 /// The region that a store has faulted in, if the program may write there.

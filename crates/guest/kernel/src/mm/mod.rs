@@ -39,7 +39,7 @@ pub use chores::do_chore;
 pub use extent::{Extent, overlap, parts};
 pub use fault::{
     IS_FETCH, IS_WRITE, admit_stores, admitting_loads, admitting_offered_loads, is_first_store, note_missing_page,
-    serve_fault, serve_fault_late,
+    serve_fault, serve_fault_late, shown_fault,
 };
 pub use generated::close_opened_code;
 pub use limits::{commit_limit_bytes, committed_bytes, is_past_all_memory};

@@ -186,7 +186,11 @@ impl Regions {
     }
 
     pub fn unlock_all(&mut self) {
-        self.by_start.values_mut().for_each(|region| region.wishes.locked = false);
+        for mut region in Vec::from_iter(self.iter().filter(|region| region.wishes.locked).cloned()) {
+            drop(self.remove(&(region.start..region.end)));
+            region.wishes.locked = false;
+            self.insert(region);
+        }
     }
 
     pub fn bytes(&self) -> usize {

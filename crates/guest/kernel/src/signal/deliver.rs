@@ -86,7 +86,7 @@ fn handle(thread: &Thread, info: &Info, action: Action) {
 }
 
 pub fn raise_fault(thread: &Thread, fault: Fault) {
-    thread.signals.last_fault.set(Some(fault));
+    thread.signals.last_fault.set(Some(crate::mm::shown_fault(fault)));
     force(thread, Info::of_fault(fault.signal, fault.code, fault.address));
 }
 

@@ -10,10 +10,11 @@ use super::{
     unflushed::Fate,
 };
 use crate::{
-    cgroup::memory::FileCharge,
+    cgroup::{self, memory::FileCharge},
     machine,
     mm::{Backing, Extent, overlap, pages_around, pages_inside},
     prelude::*,
+    process,
     vfs::{Storage, shared},
 };
 use core::ops::Range;
@@ -200,7 +201,13 @@ impl Regular {
     /// Sets room aside without using memory for it.
     pub fn allocate(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
         self.refuse_if_sealed(0, range.end)?;
+        let gaps = Vec::from_iter(self.allocated.borrow().gaps(&pages_around(&range)));
         self.reserve(&range)?;
+        if self.in_memory.is_some() && process::try_current().is_some_and(|thread| cgroup::dies_of_allocation(&thread))
+        {
+            gaps.into_iter().for_each(|gap| self.release(gap));
+            return Err(Errno::EINTR);
+        }
         self.preallocated_to.update(|end| if range.start <= end { end.max(range.end) } else { end });
         if keep_size || range.end <= self.size() { Ok(()) } else { self.reshape(inode, 0..0, Some(range.end)) }
     }
