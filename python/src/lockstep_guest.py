@@ -15,7 +15,7 @@ import threading
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Generator, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Hashable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar, cast
 
@@ -101,11 +101,15 @@ def wait_for(
     while True:
         problem = None
         try:
-            if found := probe():
-                say(f"{what}, after {time.monotonic() - began:.2f} s")
-                return found
+            found = probe() or None
         except ignoring as error:
-            problem = error
+            found, problem = None, error
+        if isinstance(found, Coroutine):
+            found.close()
+            raise TypeError(f"{what}: the probe gave a coroutine, which is always true; have it call asyncio.run")
+        if found is not None:
+            say(f"{what}, after {time.monotonic() - began:.2f} s")
+            return found
         if time.monotonic() - began >= within:
             raise TimeoutError(f"{what}: not within {within:g} s") from problem
         time.sleep(every)

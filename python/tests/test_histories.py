@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from lockstep import Farm
+from lockstep_guest import wait_for
 
 EPISODE = """
 guest_faults = true
@@ -64,3 +65,11 @@ def test_a_driver_gets_the_verdict_of_what_it_did(
     (tmp_path / "driver.py").write_text(DRIVER.replace("STEPS", steps))
     (report,) = lockstep_farm.run(tmp_path / "e.toml", out=tmp_path / "out").values()
     assert report.outcome == ("fail" if reason else "pass") and (reason or "") in (report.reason or ""), report.failures
+
+
+def test_a_probe_that_never_ran_ends_no_wait() -> None:
+    async def never() -> bool:
+        return False
+
+    pytest.raises(TypeError, wait_for, "a leader", never, ignoring=Exception)
+    assert wait_for("a leader", iter([0, None, "a"]).__next__, within=float("inf"), every=0) == "a"
