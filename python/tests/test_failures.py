@@ -2,7 +2,9 @@
 
 from pathlib import Path
 
-from lockstep import Farm
+import pytest
+
+from lockstep import Farm, LockstepError
 
 
 def test_a_failure_is_new_once_and_its_id_leads_to_its_episode(tmp_path: Path) -> None:
@@ -23,3 +25,17 @@ def test_a_failure_is_new_once_and_its_id_leads_to_its_episode(tmp_path: Path) -
         (report,) = farm.collect(group.example, out=tmp_path / "one").values()
         assert (report.id, report.failures) == (group.example, [group.failure])
         assert farm.replay(group.example, until=1).now == 1
+
+
+def test_collecting_a_search_says_where_its_findings_are(tmp_path: Path) -> None:
+    episode = tmp_path / "e.toml"
+    episode.write_text(
+        "computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'\nmember = [\n"
+        "{ name = 'a', command = ['sleep', '1d'] },\n"
+        "{ name = 'm', verdict = true, command = ['sh', '-c', 'sleep 2; false'] }]"
+    )
+    with Farm.local() as farm:
+        farm._connection.run("search", "--for=1h", "--first", "--batch=s", "--detach", str(episode))
+        with pytest.raises(LockstepError, match="is a search"):
+            farm.collect("s", out=tmp_path / "out")
+    assert (tmp_path / "out/search.json").exists()

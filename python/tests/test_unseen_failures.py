@@ -521,3 +521,48 @@ def test_a_clean_ups_removal_excuses_only_what_came_after_the_body(pytester: pyt
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=2, errors=2, passed=2, skipped=2, xfailed=1)
     result.stdout.fnmatch_lines(["FAILED *::test_bad*"] * 2 + ["ERROR *::test_bad*"] * 2)
+
+
+WORKERS = """
+import multiprocessing, pytest
+
+def in_worker(work):
+    context = multiprocessing.get_context("fork")
+    said = context.SimpleQueue()
+    worker = context.Process(target=lambda: said.put(work()))
+    worker.start(), worker.join()
+    assert worker.exitcode == 0
+    return said.get()
+
+def crashed(cluster):
+    cluster.advance(5)
+    return cluster
+
+@pytest.fixture
+def crash(cluster): return lambda: crashed(cluster.fork())
+
+pytestmark = pytest.mark.episode("e.toml")
+
+def test_bad_fork(crash): in_worker(lambda: crash().id)
+def test_bad_start(lockstep_farm): in_worker(lambda: lockstep_farm.start("e.toml", until=5).id)
+def test_bad_block(crash): in_worker(lambda: crash().__exit__())
+def test_sound(cluster): in_worker(lambda: cluster.fork().advance(1))
+def test_report(crash): in_worker(lambda: crash().wait())
+def test_report_of_a_copy(crash): in_worker(lambda: crash().fork().wait())
+def test_removal(crash): in_worker(lambda: crash().remove())
+
+@pytest.mark.parametrize("by", [lambda work: work(), in_worker], ids=["parent", "sibling"])
+@pytest.mark.parametrize("end", [lambda it: it.wait(), lambda it: it.fork().wait(), lambda it: it.remove()])
+def test_handed_on(crash, lockstep_farm, by, end):
+    copy = lockstep_farm.cluster(in_worker(lambda: crash().id))
+    by(lambda: end(copy))
+"""
+
+
+def test_a_forked_workers_cluster_is_judged_without_a_block(pytester: pytest.Pytester) -> None:
+    member = "{name = 'm', command = ['sh', '-c', 'sleep 2; false']}"
+    pytester.makefile(".toml", e=f"computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'\nmember = [{member}]")
+    pytester.makepyfile(WORKERS)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=3, passed=10)
+    result.stdout.fnmatch_lines(["*did not pass: m exited with 1*"] * 3 + ["FAILED *::test_bad*"] * 3)

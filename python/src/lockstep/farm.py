@@ -86,7 +86,7 @@ class Farm:
         cluster = self._start("start", episode, until, spread, keep, *flags, *["--fresh"] * fresh)
         saved_at_ns = _saved_at_ns(episode)
         cluster._since_ns = saved_at_ns or 0
-        self._connection.watches.note_start(cluster.id, cluster._record, has_past=saved_at_ns is not None)
+        self._connection.watches.note_start(self.server, cluster.id, cluster._record, has_past=saved_at_ns is not None)
         return cluster
 
     def run(
@@ -118,7 +118,10 @@ class Farm:
 
     def _reports(self, command: str, *args: str) -> dict[Path, Report]:
         printed = self._connection.run(command, "--json", *args, verdicts=VERDICTS)
-        return {Path(said["folder"]): Report.model_validate(said) for said in map(json.loads, printed.splitlines())}
+        lines = [json.loads(line) for line in printed.splitlines()]
+        if any("findings" in said for said in lines):
+            raise LockstepError("that batch is a search: see `search.json` and its findings in `out`", "bad_input")
+        return {Path(said["folder"]): Report.model_validate(said) for said in lines}
 
     def batches(self) -> list[Batch]:
         return [Batch.model_validate(batch) for batch in self._connection.call("GET", "batches")]
