@@ -274,8 +274,9 @@ impl Leader {
     /// A cluster's placement once this try has been decided, if it is on hosts.
     pub async fn placement_after(&self, id: ClusterId, attempt: Placement) -> Result<Option<Placement>> {
         let opened = self.farm().gate(id).filter(|gate| gate.to == attempt).map(Gate::opened);
-        if let Some(opened) = opened {
-            opened.cancelled().await;
+        match opened {
+            Some(opened) => opened.cancelled().await,
+            None => self.await_holders(id, attempt).await,
         }
         self.check_not_stranded(id)?;
         let placement = self.farm().clusters.get(&id).map(|cluster| cluster.moves.placement);

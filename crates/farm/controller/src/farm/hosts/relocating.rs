@@ -15,21 +15,36 @@ use lockstep_api::{
 };
 use std::{sync::Arc, time::Duration};
 
+const DOUBT_GAP: Duration = Duration::from_millis(100);
+
 impl Farm {
+    /// It may though its hosts have reported it, since a fenced part is reported like any other.
+    fn may_turn_up(&self, id: ClusterId) -> bool {
+        let is_sought = |cluster: &Cluster| cluster.batch().is_none() && cluster.loss.is_none();
+        self.is_restored && self.hearing_time < LEASE && self.clusters.get(&id).is_some_and(is_sought)
+    }
+
     pub(in crate::farm) fn may_have_moved(&self, id: ClusterId) -> bool {
-        let is_unheard = |cluster: &Cluster| cluster.inherited && cluster.batch().is_none() && cluster.loss.is_none();
-        self.is_restored && self.hearing_time < LEASE && self.clusters.get(&id).is_some_and(is_unheard)
+        self.may_turn_up(id) && self.clusters[&id].inherited
     }
 }
 
 impl Leader {
     /// Takes a cluster's hosts from one that holds it, if it may have moved, and says whether it may.
     pub(in crate::farm) fn look_for(self: &Arc<Self>, farm: &Farm, id: ClusterId, holder: &str) -> bool {
-        let may_have_moved = farm.may_have_moved(id);
-        if may_have_moved {
+        let may_turn_up = farm.may_turn_up(id);
+        if may_turn_up {
             self.ask_holder(farm, id, holder);
         }
-        may_have_moved
+        may_turn_up
+    }
+
+    /// A try that the record does not name may have been decided in a store that is lost, so its old parts must wait.
+    pub(in crate::farm) async fn await_holders(&self, id: ClusterId, attempt: Placement) {
+        let is_in_doubt = |farm: &Farm| farm.may_turn_up(id) && farm.clusters[&id].moves.placement != attempt;
+        while is_in_doubt(&self.farm()) {
+            tokio::time::sleep(DOUBT_GAP).await;
+        }
     }
 
     /// Any spread cluster's parts may have changed places among the same hosts. Those are asked whenever all have come,
@@ -73,6 +88,8 @@ impl Leader {
             }
             farm.clusters.change_hosts(id, spec.agents.iter().map(|agent| agent.name.clone()));
             farm.clusters.modify(id, |cluster| {
+                // The backup's placement would lift the fence of a part that was left behind.
+                cluster.moves.placement = Placement(rand::random());
                 let mut standings = standings.into_iter().flatten();
                 for part in &mut cluster.parts {
                     part.standing = standings.next().unwrap_or(Standing::Held(PartState::Preparing));

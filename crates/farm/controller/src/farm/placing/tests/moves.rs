@@ -470,6 +470,26 @@ async fn a_restored_farm_believes_only_a_part_that_is_out_of_its_place() {
 }
 
 #[tokio::test]
+async fn a_restored_farm_does_not_wake_the_part_that_a_forgotten_move_left_behind() {
+    let stores = Stores::new();
+    let id = placing(&stores, async |leader| start(leader, &mut FakeAgent::join(leader, "old"), 0).await).await;
+    let work = async |leader: &Arc<Leader>| {
+        leader.farm().is_restored = true;
+        let join = |name| FakeAgent::join_as(leader, FakeAgent::describe(name), vec![(id, PartState::Paused)]).unwrap();
+        let (_old, from) = (join("old"), leader.farm().clusters[&id].moves.placement);
+        let mut decision = std::pin::pin!(leader.placement_after(id, lockstep_api::moving::Placement(1)));
+        assert!(futures_util::poll!(&mut decision).is_pending());
+        let mut new = join("new");
+        let call = new.next_call().await;
+        new.answer(&call, Ok(located(0, &["new"])));
+        until(|| leader.farm().clusters[&id].hosts() == ["new"]).await;
+        leader.farm().hearing_time = Duration::MAX;
+        decision.await.unwrap().is_some_and(|placement| placement != from)
+    };
+    assert_eq!(stores.term(usize::MAX, work).await, Some(true));
+}
+
+#[tokio::test]
 async fn a_cluster_that_a_restored_farm_is_looking_for_has_no_status() {
     let stores = Stores::new();
     let id = placing(&stores, async |leader| start(leader, &mut FakeAgent::join(leader, "old"), 0).await).await;
