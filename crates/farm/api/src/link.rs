@@ -403,6 +403,7 @@ pub enum Answer {
     Record(Box<Record>),
     Spec(Box<LaunchSpec>),
     Fenced(Fenced),
+    Undecided(crate::moving::Undecided),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

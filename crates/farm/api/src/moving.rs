@@ -39,7 +39,8 @@ pub enum Step {
     /// Makes a prepared part from that snapshot, and leaves it fenced too. It waits longer for a transfer that seems to
     /// have stalled for each earlier try that has failed.
     Arrive { attempt: Move, failures: u32 },
-    /// For a farm that may have missed moves: answers with a spec that has the present agents, unless the part is fenced.
+    /// For a farm that may have missed moves: answers with a spec that has the present agents.
+    /// A fenced part answers with [`Undecided`], and refuses once it has been left behind.
     Locate,
 }
 
@@ -49,6 +50,14 @@ pub struct Fenced {
     pub clock_ns: u64,
     /// Each hold, with the lease in milliseconds that it will have afresh when the cluster goes on.
     pub holds: Vec<(u64, u64)>,
+}
+
+/// The try whose decision a fenced part awaits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Undecided {
+    /// The placement under which the part has run, unless it has only arrived.
+    pub from: Option<Placement>,
+    pub attempt: Move,
 }
 
 /// What an agent that has been told to stop says, until it does.

@@ -16,7 +16,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result,
     link::{self, Agent, Answer, LaunchSpec},
-    moving::{Move, Placement, Step},
+    moving::{Move, Placement, Step, Undecided},
     pipe::pipe,
     saved, upload,
 };
@@ -51,6 +51,7 @@ pub struct Departure {
 #[derive(Default)]
 pub struct Standing {
     is_fenced: bool,
+    undecided: Option<Undecided>,
     /// Its cluster's agents, if those have changed since its launch.
     agents: Option<Vec<Agent>>,
 }
@@ -58,7 +59,7 @@ pub struct Standing {
 impl Standing {
     /// A copy is made on its source's present hosts.
     pub fn of_copy(&self) -> Self {
-        Self { is_fenced: false, agents: self.agents.clone() }
+        Self { agents: self.agents.clone(), ..Self::default() }
     }
 }
 
@@ -92,7 +93,7 @@ impl Node {
     pub(super) async fn take_step(self: &Arc<Self>, id: ClusterId, step: Step) -> Result<Answer> {
         match step {
             Step::Describe => return self.spec_of(id).map(|spec| Answer::Spec(Box::new(spec))),
-            Step::Locate => return self.locate(id).map(|spec| Answer::Spec(Box::new(spec))),
+            Step::Locate => return self.locate(id),
             Step::Reach(peer) => reach(&peer).await?,
             Step::AwaitStreams => self.await_streams(id).await?,
             Step::CutStreams => self.cut_streams(id).await?,
@@ -103,10 +104,13 @@ impl Node {
         Ok(Answer::Done)
     }
 
-    fn locate(&self, id: ClusterId) -> Result<LaunchSpec> {
+    fn locate(&self, id: ClusterId) -> Result<Answer> {
         let (spec, state): (LaunchSpec, _) = (link::decode(&self.part(id)?.1.spec)?, self.state.lock());
-        let standing = state.parts.get(&id).map(|held| &held.standing).filter(|it| !it.is_fenced).ok_or_else(ended)?;
-        Ok(LaunchSpec { agents: standing.agents.clone().unwrap_or(spec.agents), ..spec })
+        let standing = &state.parts.get(&id).ok_or_else(ended)?.standing;
+        if standing.is_fenced {
+            return standing.undecided.clone().map(Answer::Undecided).ok_or_else(ended);
+        }
+        Ok(Answer::Spec(Box::new(LaunchSpec { agents: standing.agents.clone().unwrap_or(spec.agents), ..spec })))
     }
 
     fn note_standing(&self, id: ClusterId, change: impl FnOnce(&mut Standing)) {
@@ -144,19 +148,21 @@ impl Node {
     /// `from` is the placement under which the part has run. One that neither placement has stays fenced until it is removed.
     fn await_decision(self: &Arc<Self>, stay: &Stay, fence: Fence, from: Option<Placement>, Move { to, agents }: Move) {
         let (node, id) = (self.clone(), stay.id);
-        self.note_standing(id, |it| it.is_fenced = true);
+        let undecided = Some(Undecided { from, attempt: Move { to, agents: agents.clone() } });
+        self.note_standing(id, |it| (it.is_fenced, it.undecided) = (true, undecided));
         // Its peers may hear of the decision, and dial, long before it does.
         let name = format!("{id}-{:x}", to.0).into();
         self.host.0.network.iter().for_each(|network| network.reserve(&name));
         tokio::spawn(stay.over.clone().run_until_cancelled_owned(async move {
             let placement = node.placement_after(id, to).await;
+            node.note_standing(id, |it| _ = it.undecided.take_if(|it| it.attempt.to == to));
             node.state.lock().parts.entry(id).and_modify(|held| _ = held.departure.take_if(|it| it.to == to));
             if placement.is_some() && placement == from {
                 node.note_standing(id, |it| it.is_fenced = false);
                 fence.lift();
             } else if placement == Some(to) && agents.contains(&node.agent) {
                 hooks::move_step("decided").await;
-                node.note_standing(id, |it| *it = Standing { is_fenced: false, agents: Some(agents.clone()) });
+                node.note_standing(id, |it| *it = Standing { agents: Some(agents.clone()), ..Standing::default() });
                 fence.lift_among(name, agents.into_iter().map(peer).collect());
             }
         }));

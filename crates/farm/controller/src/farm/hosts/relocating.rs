@@ -11,7 +11,7 @@ use crate::farm::{
 use lockstep_api::{
     ClusterId, Result,
     link::{Agent, Answer, PartState},
-    moving::{Placement, Step},
+    moving::{Move, Placement, Step, Undecided},
 };
 use std::{sync::Arc, time::Duration};
 
@@ -64,32 +64,52 @@ impl Leader {
     /// Only a part that is not where the farm has it is believed, so no answer changes a record that is right.
     async fn relocate(self: Arc<Self>, id: ClusterId, holder: String, placement: Placement) -> Result<()> {
         let located = self.farm().call_host(&holder, id, Step::Locate.into());
-        let Answer::Spec(spec) = located.await? else { return Ok(()) };
+        match located.await? {
+            Answer::Spec(spec) => {
+                let farm = &mut *self.farm();
+                if farm.clusters.get(&id).is_some_and(|it| it.hosts().get(usize::from(spec.part)) != Some(&holder)) {
+                    // The backup's placement would lift the fence of a part that was left behind.
+                    self.record_move(farm, id, placement, Move { to: Placement(rand::random()), agents: spec.agents });
+                }
+            }
+            Answer::Undecided(Undecided { from: Some(from), attempt }) if ![from, attempt.to].contains(&placement) => {
+                self.finish_move(id, placement, attempt).await?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// If a cluster's only part awaits a try's decision on both its old host and its new one, neither has run on.
+    async fn finish_move(&self, id: ClusterId, placement: Placement, attempt: Move) -> Result<()> {
+        let [new] = &attempt.agents[..] else { return Ok(()) };
+        let located = self.farm().call_host(&new.name, id, Step::Locate.into());
+        let Answer::Undecided(arrival) = located.await? else { return Ok(()) };
         let farm = &mut *self.farm();
+        if arrival.attempt.to == attempt.to && farm.may_turn_up(id) {
+            self.record_move(farm, id, placement, attempt);
+        }
+        Ok(())
+    }
+
+    /// It does nothing unless the cluster is as it was under that placement, and all its new agents have joined.
+    fn record_move(&self, farm: &mut Farm, id: ClusterId, placement: Placement, Move { to, agents }: Move) {
         let has_joined =
             |agent: &Agent| farm.hosts.get(&agent.name).is_some_and(|it| it.is_heard() && it.record.agent == *agent);
-        let is_misplaced = |it: &Cluster| {
-            let is_as_it_was = it.loss.is_none()
-                && !it.life.is_closing()
-                && it.moves.placement == placement
-                && it.moves.targets.is_empty();
-            is_as_it_was && it.hosts().get(usize::from(spec.part)) != Some(&holder)
+        let is_as_it_was = |it: &Cluster| {
+            it.loss.is_none() && !it.life.is_closing() && it.moves.placement == placement && it.moves.targets.is_empty()
         };
-        if farm.clusters.get(&id).is_some_and(is_misplaced) && spec.agents.iter().all(has_joined) {
+        if farm.clusters.get(&id).is_some_and(is_as_it_was) && agents.iter().all(has_joined) {
             let reported = |agent: &Agent| Some(farm.clusters[&id].part_on(&agent.name)?.standing.clone());
-            let standings: Option<Vec<_>> = spec.agents.iter().map(reported).collect();
+            let standings: Option<Vec<_>> = agents.iter().map(reported).collect();
             let standings = standings.filter(|_| farm.unfound.iter().all(|(missing, ..)| *missing != id));
             if standings.is_none() {
                 // An agent says what it holds when it connects.
-                spec.agents
-                    .iter()
-                    .filter_map(|agent| farm.link(&agent.name).ok())
-                    .for_each(|link| link.closed.cancel());
+                agents.iter().filter_map(|agent| farm.link(&agent.name).ok()).for_each(|link| link.closed.cancel());
             }
-            farm.clusters.change_hosts(id, spec.agents.iter().map(|agent| agent.name.clone()));
+            farm.clusters.change_hosts(id, agents.iter().map(|agent| agent.name.clone()));
             farm.clusters.modify(id, |cluster| {
-                // The backup's placement would lift the fence of a part that was left behind.
-                cluster.moves.placement = Placement(rand::random());
+                cluster.moves.placement = to;
                 let mut standings = standings.into_iter().flatten();
                 for part in &mut cluster.parts {
                     part.standing = standings.next().unwrap_or(Standing::Held(PartState::Preparing));
@@ -98,7 +118,6 @@ impl Leader {
             });
             farm.unfound.retain(|(missing, ..)| *missing != id);
         }
-        Ok(())
     }
 }
 

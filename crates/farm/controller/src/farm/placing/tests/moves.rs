@@ -490,6 +490,27 @@ async fn a_restored_farm_does_not_wake_the_part_that_a_forgotten_move_left_behin
 }
 
 #[tokio::test]
+async fn a_restored_farm_finishes_a_forgotten_move_that_both_hosts_await() {
+    use lockstep_api::moving::{Move, Placement, Undecided};
+    let stores = Stores::new();
+    let id = placing(&stores, async |leader| start(leader, &mut FakeAgent::join(leader, "a"), 0).await).await;
+    let work = async |leader: &Arc<Leader>| {
+        leader.farm().is_restored = true;
+        let join = |name| FakeAgent::join_as(leader, FakeAgent::describe(name), vec![(id, PartState::Paused)]).unwrap();
+        let (_a, mut old, mut new) = (FakeAgent::join(leader, "a"), join("old"), FakeAgent::join(leader, "new"));
+        let attempt = Move { to: Placement(2), agents: vec![FakeAgent::describe("new")] };
+        for (agent, from) in [(&mut old, Some(Placement(1))), (&mut new, None)] {
+            assert_eq!(leader.farm().clusters[&id].hosts(), ["a"]);
+            let call = agent.next_call().await;
+            agent.answer(&call, Ok(Answer::Undecided(Undecided { from, attempt: attempt.clone() })));
+        }
+        let decision = leader.placement_after(id, attempt.to).await.unwrap();
+        (decision, leader.farm().clusters[&id].hosts())
+    };
+    assert_eq!(stores.term(usize::MAX, work).await, Some((Some(Placement(2)), vec!["new".to_owned()])));
+}
+
+#[tokio::test]
 async fn a_cluster_that_a_restored_farm_is_looking_for_has_no_status() {
     let stores = Stores::new();
     let id = placing(&stores, async |leader| start(leader, &mut FakeAgent::join(leader, "old"), 0).await).await;
