@@ -90,7 +90,7 @@ impl Collection<'_> {
         };
         tally.cases.await_only(self.missing(&tally.heard));
         let ended = match collected {
-            Ok(()) => interrupt.or(self.client.batch(&self.batch.id).err_into()).await,
+            Ok(()) => interrupt.or(self.as_ended()).await,
             Err(failure) => Err(failure),
         };
         tally.cases.cancelled_by = ended.as_ref().ok().and_then(|batch| batch.cancelled_by);
@@ -98,6 +98,17 @@ impl Collection<'_> {
         let page = self.links().map(|links| links.batch);
         let printed = tally.summary.finish(&self.destination.out, &history.unwrap_or_default(), page.as_deref());
         ended.and_then(|batch| printed.and_then(|()| tally.summary.exit_of_batch(&batch)))
+    }
+
+    /// A restore may have set the batch running again since its last verdict was read.
+    async fn as_ended(&self) -> Result<lockstep_api::Batch> {
+        let batch = self.client.batch(&self.batch.id).await?;
+        if !self.follow || batch.state != lockstep_api::BatchState::Running {
+            return Ok(batch);
+        }
+        let mut verdicts = pin!(self.client.verdicts(&self.batch.id, true));
+        while let Some(Ok(_)) = verdicts.next().await {}
+        Ok(self.client.batch(&self.batch.id).await?)
     }
 
     fn links(&self) -> Option<Links> {
