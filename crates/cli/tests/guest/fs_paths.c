@@ -107,8 +107,12 @@ static void deep_folders(void) {
     OK(close(deepest));
 }
 
+// Linux asks for another try if anything on the machine is renamed or mounted while it follows a `..`.
 static long open_limited(int folder, const char *path, uint64_t resolve) {
-    return syscall(SYS_openat2, folder, path, &(struct open_how){.resolve = resolve}, sizeof(struct open_how));
+    long fd;
+    do fd = syscall(SYS_openat2, folder, path, &(struct open_how){.resolve = resolve}, sizeof(struct open_how));
+    while (fd == -1 && errno == EAGAIN);
+    return fd;
 }
 
 static void limited_resolution(void) {
