@@ -125,6 +125,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [collect-drops-the-warp-logs-of-an-old-batch](collect-drops-the-warp-logs-of-an-old-batch.md) | `collect` dropped the warp logs of a batch that 82a61bc had run | mended |
 | [collect-exits-0-with-lost-upload](collect-exits-0-with-lost-upload.md) | `collect` exited with 0 though an upload was lost | mended |
 | [collect-merges-episodes-of-one-name](collect-merges-episodes-of-one-name.md) | Two episodes of one name shared a folder | mended |
+| [collect-with-every-verdict-exits-3-after-a-restore](collect-with-every-verdict-exits-3-after-a-restore.md) | `collect` with every verdict exits with 3 after a restore | mended |
 | [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run \| head` its batch | mended |
 | [commit-is-confirmed-though-its-flush-failed](commit-is-confirmed-though-its-flush-failed.md) | A commit was confirmed though its flush had failed | mended |
 | [compare-of-own-code-sees-a-breakpoint](compare-of-own-code-sees-a-breakpoint.md) | A compare of a program's own code saw a breakpoint | mended |
@@ -400,6 +401,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [half-a-fault-line-behind-a-socket-is-obeyed](half-a-fault-line-behind-a-socket-is-obeyed.md) | Half a fault line was obeyed behind `grep \| tee` or a socket | mended |
 | [half-written-false-assertion-passes](half-written-false-assertion-passes.md) | A half-written false assertion passed | mended |
 | [halt-spoils-the-right-store-as-it-is-copied-back](halt-spoils-the-right-store-as-it-is-copied-back.md) | A controller's halt spoilt the right store as that was copied back | mended |
+| [handled-segv-after-a-fork-spoils-replay](handled-segv-after-a-fork-spoils-replay.md) | A handled `SIGSEGV` after a fork spoiled its replay | mended |
 | [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | mended |
 | [hang-up-saves-only-the-first-running-episode](hang-up-saves-only-the-first-running-episode.md) | A hang-up, or Ctrl-C on `run \| tee`, saved only the first running episode | mended |
 | [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
@@ -468,6 +470,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [kill-before-start-panics-kernel](kill-before-start-panics-kernel.md) | Killing a member before its `start` panicked its kernel at the end | mended |
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
 | [killed-drivers-in-shell-functions-pass-under-wait](killed-drivers-in-shell-functions-pass-under-wait.md) | Killed drivers in shell functions pass under `wait` | open |
+| [killed-fallocate-leaves-its-cgroup-over-the-limit](killed-fallocate-leaves-its-cgroup-over-the-limit.md) | A killed `fallocate` left its cgroup over the limit | mended |
 | [killed-group-of-hold-leaves-a-daemon](killed-group-of-hold-leaves-a-daemon.md) | SIGKILL of `hold`'s whole group left a daemon | mended |
 | [killed-hold-leaves-its-command-running](killed-hold-leaves-its-command-running.md) | SIGKILL or SIGQUIT of `hold` left its command running | mended |
 | [known-failed-test-hides-a-drivers-later-exception](known-failed-test-hides-a-drivers-later-exception.md) | A known failed test hid a driver's later exception | mended |
@@ -534,6 +537,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [list-over-several-lines-is-refused](list-over-several-lines-is-refused.md) | A list over several lines was refused as not YAML | mended |
 | [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
 | [lock-taken-before-a-file-has-its-name-has-two-winners](lock-taken-before-a-file-has-its-name-has-two-winners.md) | A lock that was taken before a file had its name had two winners | mended |
+| [locked-mapping-is-joined-only-in-a-branch](locked-mapping-is-joined-only-in-a-branch.md) | A mapping that had been partly locked was joined only in a branch | mended |
 | [log-copied-under-a-leader-overwrites-its-entries](log-copied-under-a-leader-overwrites-its-entries.md) | A log that was copied back under a leader overwrote its entries unseen | mended |
 | [log-entry-that-always-gives-500-stops-the-farm](log-entry-that-always-gives-500-stops-the-farm.md) | An entry of the log that always gave 500 stopped the farm | mended |
 | [log-search-reads-colour-codes](log-search-reads-colour-codes.md) | The page's search of a log read its colour codes | mended |
@@ -572,6 +576,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [member-frozen-in-its-skew-never-runs-and-passes](member-frozen-in-its-skew-never-runs-and-passes.md) | A member that was frozen in its skew never ran, and passed | mended |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
+| [memory-high-stalls-a-process-that-takes-no-memory](memory-high-stalls-a-process-that-takes-no-memory.md) | A lowered `memory.high` stalled a process that took no memory | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
 | [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
@@ -725,6 +730,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-marks-with-unlike-vars-share-a-boot](pytest-marks-with-unlike-vars-share-a-boot.md) | pytest marks whose variables were `1`, `1.0` and `True` shared a boot | mended |
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
 | [pytest-misses-a-farm-from-getfixturevalue](pytest-misses-a-farm-from-getfixturevalue.md) | pytest misses a farm from `getfixturevalue` | mended |
+| [pytest-misses-a-forked-workers-cluster-with-no-block](pytest-misses-a-forked-workers-cluster-with-no-block.md) | pytest missed a forked worker's cluster that had no block | mended |
 | [pytest-passes-a-broken-assertion-in-a-copy](pytest-passes-a-broken-assertion-in-a-copy.md) | pytest passed a broken assertion in a copy | mended |
 | [pytest-passes-a-crash-loop-beside-any-fault](pytest-passes-a-crash-loop-beside-any-fault.md) | pytest passed a crash loop beside any fault | mended |
 | [pytest-passes-if-a-block-ends-in-an-expected-error](pytest-passes-if-a-block-ends-in-an-expected-error.md) | pytest passed if a block ended in an expected error | mended |
@@ -746,6 +752,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-block-stands-still-after-a-cut-advance](python-block-stands-still-after-a-cut-advance.md) | A Python block stood still after an `advance` that a restart cut | mended |
 | [python-calls-a-wrong-token-unavailable](python-calls-a-wrong-token-unavailable.md) | Python called a wrong token `unavailable` | mended |
 | [python-cluster-ended-cannot-be-unpickled](python-cluster-ended-cannot-be-unpickled.md) | `ClusterEnded` could not be unpickled | mended |
+| [python-collect-of-a-search-raises-key-error](python-collect-of-a-search-raises-key-error.md) | Python's `collect` of a search raised `KeyError` | mended |
 | [python-cp-to-stdout-drops-the-file](python-cp-to-stdout-drops-the-file.md) | Python's `cp` to `/dev/stdout` dropped the file | mended |
 | [python-error-kind-is-unavailable-for-refusals](python-error-kind-is-unavailable-for-refusals.md) | Python called some refusals `unavailable` | mended |
 | [python-exec-and-start-do-not-wait-for-a-restart](python-exec-and-start-do-not-wait-for-a-restart.md) | Python's `exec` and `start` did not wait for a restart | mended |
@@ -863,6 +870,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass](restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass.md) | A restore kept the old places of a spread cluster | mended |
 | [restore-mends-only-some-of-several-swapped-clusters](restore-mends-only-some-of-several-swapped-clusters.md) | A restore mended only some of several swapped clusters | mended |
 | [restore-of-a-copy-from-mid-restore-exits-0-and-is-refused](restore-of-a-copy-from-mid-restore-exits-0-and-is-refused.md) | A restore of a copy from within another exited with 0, and was refused | mended |
+| [restore-of-a-lost-store-rolls-a-moved-cluster-back](restore-of-a-lost-store-rolls-a-moved-cluster-back.md) | A restore of a lost store rolls a moved cluster back | mended |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
 | [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | mended |
@@ -1124,6 +1132,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
 | [stopping-controller-prints-a-panic](stopping-controller-prints-a-panic.md) | A controller that was told to stop could print a panic | mended |
 | [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading left a kept trunk stale | mended |
+| [store-lost-during-a-second-move-fails-the-cluster](store-lost-during-a-second-move-fails-the-cluster.md) | A store that is lost during a second move fails the cluster | mended |
 | [store-that-loses-its-last-second-is-served](store-that-loses-its-last-second-is-served.md) | A store that lost its last second was served | mended |
 | [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
 | [stores-beside-generated-code-are-charged-for-hidden-faults](stores-beside-generated-code-are-charged-for-hidden-faults.md) | A program that wrote and ran generated code by turns read 40 times too long | mended |
@@ -1237,6 +1246,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wait-for-log-runs-on-after-a-pause](wait-for-log-runs-on-after-a-pause.md) | `wait_for_log` ran on after another thread's `pause()` | mended |
 | [wait-for-log-takes-an-old-half-line-at-a-later-kill](wait-for-log-takes-an-old-half-line-at-a-later-kill.md) | `wait_for_log` took an old half line at a later kill | mended |
 | [wait-for-log-takes-an-old-line-of-a-saved-cluster](wait-for-log-takes-an-old-line-of-a-saved-cluster.md) | `wait_for_log` took an old line of a saved cluster | mended |
+| [wait-for-takes-an-async-probe-for-true](wait-for-takes-an-async-probe-for-true.md) | `wait_for` took an `async` probe for true | mended |
 | [wait-hangs-when-the-only-host-loses-power](wait-hangs-when-the-only-host-loses-power.md) | `wait` hung when the only host lost power | mended |
 | [waiting-batch-gives-no-reason](waiting-batch-gives-no-reason.md) | A batch that waited gave no reason | mended |
 | [waiting-resume-undoes-a-later-resume](waiting-resume-undoes-a-later-resume.md) | A waiting `resume` undid a later `resume` | mended |
