@@ -521,3 +521,35 @@ def test_a_clean_ups_removal_excuses_only_what_came_after_the_body(pytester: pyt
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=2, errors=2, passed=2, skipped=2, xfailed=1)
     result.stdout.fnmatch_lines(["FAILED *::test_bad*"] * 2 + ["ERROR *::test_bad*"] * 2)
+
+
+WORKERS = """
+import multiprocessing, pytest
+
+CONTEXT = multiprocessing.get_context("fork")
+
+@pytest.mark.episode("e.toml")
+def test_bad(cluster):
+    worker = CONTEXT.Process(target=cluster.advance, args=[5])
+    worker.start(), worker.join()
+    assert worker.exitcode == 1
+
+@pytest.fixture
+def ask(lockstep_farm):
+    ours, theirs = CONTEXT.Pipe()
+    worker = CONTEXT.Process(target=lambda: theirs.send(lockstep_farm.start(theirs.recv()).wait().outcome))
+    worker.start(), theirs.close()
+    yield lambda episode: ours.send(episode) or ours.recv()
+    worker.join()
+
+def test_sound(ask): assert ask("e.toml") == "fail"
+"""
+
+
+def test_a_forked_workers_report_neither_excuses_nor_blames(pytester: pytest.Pytester) -> None:
+    member = "{name = 'm', verdict = true, command = ['sh', '-c', 'sleep 2; false']}"
+    pytester.makefile(".toml", e=f"computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'\nmember = [{member}]")
+    pytester.makepyfile(WORKERS)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=1, passed=1)
+    result.stdout.fnmatch_lines(["*did not pass: m exited with 1*", "FAILED *::test_bad*"])

@@ -166,7 +166,7 @@ class Cluster:
         with self._unless_ended():
             (copy,) = connection.with_room(lambda: connection.make_clusters(f"{self._path}/forks", body), self.id)
         fork = Cluster(connection, copy["id"], since_ns=copy["clock_ns"])
-        connection.watches.note_fork(connection.server, self.id, fork.id, fork._record)
+        connection.watches.note_fork(self.id, fork.id, fork._record)
         return fork
 
     def save(self, path: str | os.PathLike[str]) -> None:

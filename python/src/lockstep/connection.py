@@ -59,7 +59,6 @@ def _is_loopback(host: str) -> bool:
 
 class Connection:
     def __init__(self, server: str, token: str) -> None:
-        self.server = server
         self._variables = {"LOCKSTEP_SERVER": server, "LOCKSTEP_TOKEN": token}
         # Until the farm has answered, a failure is more likely a wrong address than an outage.
         self._has_answered = False

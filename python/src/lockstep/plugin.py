@@ -13,7 +13,6 @@ import pytest
 
 from .cluster import Cluster
 from .commands import ending_with
-from .connection import Connection
 from .errors import ClusterEnded, LockstepError
 from .farm import Farm, _flags
 from .watch import Watch, Watches
@@ -157,21 +156,16 @@ def pytest_fixture_setup(
         value = yield
     if fixturedef.argname == "lockstep_farm" and isinstance(value, Farm):
         stash.setdefault(_FARMS, weakref.WeakSet()).add(value)
-        _join(value._connection, watches)
+        value._connection.watches = watches
         if fixturedef.scope == "function":
             request.addfinalizer(lambda: _end_watch(request.node))
     return value
 
 
-def _join(connection: Connection, watches: Watches) -> None:
-    connection.watches = watches
-    watches.readers[connection.server] = lambda id: Cluster(connection, id)._record
-
-
 def _watch_with(config: pytest.Config, watches: Watches) -> None:
     config.stash[_WATCHES] = watches
     for farm in config.stash.get(_FARMS, ()):
-        _join(farm._connection, watches)
+        farm._connection.watches = watches
 
 
 @pytest.fixture(autouse=True)
@@ -222,8 +216,6 @@ def _judge(name: str, watch: Watch, is_final: bool) -> None:
     try:
         untold = watch.untold(is_final=is_final)
     except LockstepError as error:
-        if watch.is_adopted and error.kind == "not_found":
-            return
         raise pytest.fail.Exception(f"{name} could not be checked: {error}", pytrace=False) from None
     advice = "a test that expects that calls wait() in its body, or remove()"
     if broken := untold.broken.values():
@@ -262,7 +254,7 @@ def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
     finally:
         watches.is_listening = False
     try:
-        if watches.gather():
+        if watches.all:
             _judge_all(item, is_final=False)
     except BaseException as finding:
         item.stash[_FINDING] = finding

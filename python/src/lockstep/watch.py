@@ -39,11 +39,9 @@ class Findings:
 class Watch:
     """Follows one cluster and its copies, until its caller removes it or gets its report while it listens."""
 
-    def __init__(self, server: str, id: str, read: Callable[..., Any], past: Findings | None = None) -> None:
+    def __init__(self, id: str, read: Callable[..., Any], past: Findings | None = None) -> None:
         """``read`` gives the record, and with ``is_last`` the one to judge by. Another cluster answers for ``past``."""
-        self.server, self.id = server, id
-        self.is_adopted = False
-        """Another process made it, has kept no record, and may remove it at any moment."""
+        self.id = id
         self.is_over = False
         self.awaits_recovery = False
         """The check after the test's body has left that to a later one, which no removal spares it."""
@@ -88,18 +86,9 @@ class Watch:
                 self.awaits_recovery = bool(found.reasons)
                 self._last = found if found.reasons else self._last
 
-    def adopt(self, read: Callable[..., Any]) -> "Watch":
-        self._read, self.is_adopted = read, self._last is None
-        return self
-
     def take_in(self, childs: "Watch") -> None:
-        """What a forked process knows of the cluster."""
+        """A forked process has removed the cluster."""
         self._last, self.is_over = self._last or childs._last, self.is_over or childs.is_over
-        self.is_adopted &= self._last is None
-        self.copies |= childs.copies
-        self._told_broken |= childs._told_broken
-        self._told_reasons |= childs._told_reasons
-        self._told_crashes |= childs._told_crashes
 
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_read": None}
@@ -132,32 +121,23 @@ class Watches:
         self._is_on = is_on
         self.boots: set[str] = set()
         """A copy of one of these answers for its past too."""
-        self.readers: dict[str, Callable[[str], Callable[..., Any]]] = {}
-        """By server, what gives the ``read`` of a cluster that another process made."""
         self._pid = os.getpid()
         self._from_children = tempfile.TemporaryFile("a+b", buffering=0) if is_on else None  # noqa: SIM115
 
     def keep_record(self, id: str) -> None:
         if watch := self.all.get(id):
             watch.keep_record()
-            self._pass_on(watch)
-
-    def _pass_on(self, watch: Watch) -> None:
-        if self._from_children and os.getpid() != self._pid:
-            self._from_children.write(pickle.dumps(watch))
+            if self._from_children and os.getpid() != self._pid:
+                self._from_children.write(pickle.dumps(watch))
 
     def gather(self) -> dict[str, Watch]:
-        """All, with those that forked processes have made."""
-        if self._from_children and not self._from_children.closed:
+        """All, with those that forked processes have removed at the end of a block."""
+        if self._from_children:
             descriptor = self._from_children.fileno()
             kept = io.BytesIO(os.pread(descriptor, os.fstat(descriptor).st_size, 0))
-            # The last may be half written.
-            with contextlib.suppress(EOFError, pickle.UnpicklingError):
+            with contextlib.suppress(EOFError):
                 while watch := pickle.load(kept):
-                    if known := self.all.get(watch.id):
-                        known.take_in(watch)
-                    elif reader := self.readers.get(watch.server):
-                        self.all[watch.id] = watch.adopt(reader(watch.id))
+                    self.all.setdefault(watch.id, watch).take_in(watch)
         return self.all.copy()
 
     def note_end_of_body(self) -> None:
@@ -176,24 +156,19 @@ class Watches:
         finally:
             self._is_on = was_on
 
-    def note_start(self, server: str, id: str, read: Callable[..., Any], *, has_past: bool) -> None:
+    def note_start(self, id: str, read: Callable[..., Any], *, has_past: bool) -> None:
         if self._is_on:
-            self.all[id] = Watch(server, id, read, Findings(read()) if has_past else None)
-            self._pass_on(self.all[id])
+            self.all[id] = Watch(id, read, Findings(read()) if has_past else None)
 
-    def note_fork(self, server: str, source: str, id: str, read: Callable[..., Any]) -> None:
+    def note_fork(self, source: str, id: str, read: Callable[..., Any]) -> None:
         if not self._is_on:
             return
         past = None if source in self.boots else Findings(read())
-        for watch in self.gather().values():
+        for watch in list(self.all.values()):
             if shared := past if watch.id == source else watch.copies.get(source):
                 watch.copies[id] = shared
-                self._pass_on(watch)
-        self.all[id] = Watch(server, id, read, past)
-        self._pass_on(self.all[id])
+        self.all[id] = Watch(id, read, past)
 
     def tell(self, id: str, report: Report) -> None:
-        for watch in self.gather().values() if self.is_listening else []:
+        for watch in list(self.all.values()) if self.is_listening else []:
             watch.tell(id, report)
-            if id == watch.id or id in watch.copies:
-                self._pass_on(watch)
