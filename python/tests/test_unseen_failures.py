@@ -553,3 +553,40 @@ def test_a_forked_workers_report_neither_excuses_nor_blames(pytester: pytest.Pyt
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=1, passed=1)
     result.stdout.fnmatch_lines(["*did not pass: m exited with 1*", "FAILED *::test_bad*"])
+
+
+TEAR_DOWNS = """
+import asyncio, pytest, unittest
+
+@pytest.mark.episode("e.toml")
+class Base:
+    @pytest.fixture(autouse=True)
+    def take(self, cluster): self.cluster = cluster
+
+class TestAwaited(unittest.TestCase):
+    def _callTearDown(self): asyncio.run(self.tearDown())
+    async def tearDown(self): self.fail("a write was lost")
+    def test_bad(self): pass
+
+class TestAsync(Base, unittest.IsolatedAsyncioTestCase):
+    async def asyncTearDown(self): self.cluster.remove()
+    async def test_bad(self): self.cluster.advance(5)
+
+class TestClock(Base, unittest.TestCase):
+    def tearDown(self):
+        assert self.cluster.now == self.end
+        self.cluster.remove()
+    @pytest.mark.episode("loop.toml", images="images", until=5)
+    def test_sound(self): self.end = self.cluster.now
+"""
+
+
+def test_a_tear_down_runs_as_written_on_the_cluster_that_the_body_left(pytester: pytest.Pytester) -> None:
+    member = "{name = 'm', command = ['sh', '-c', 'sleep 2; false']}"
+    fixed = "computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'\n"
+    pytester.makefile(".toml", e=f"{fixed}member = [{member}]", loop=f"{fixed}compose = 'c.yaml'")
+    write_service(pytester, "exit 1")
+    pytester.makepyfile(TEAR_DOWNS)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=2, passed=1)
+    result.stdout.fnmatch_lines(["E*a write was lost", "*did not pass: m exited with 1*", *["FAILED *::test_bad*"] * 2])

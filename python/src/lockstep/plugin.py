@@ -228,14 +228,17 @@ def _judge(name: str, watch: Watch, is_final: bool) -> None:
 
 
 def _note_end_of_method(case: unittest.TestCase, watches: Watches) -> None:
-    """A ``TestCase`` cleans up within what pytest takes for its body."""
-    tear_down = case.tearDown
+    """A ``TestCase`` cleans up within what pytest takes for its body.
 
-    def note_and_tear_down() -> None:
-        watches.note_end_of_body()
-        tear_down()
+    ``tearDown`` itself stays as it is, since other frameworks inspect it or await what it gives.
+    """
+    if tear_down := getattr(case, "_callTearDown", None):
 
-    vars(case)["tearDown"] = note_and_tear_down
+        def note_and_tear_down() -> object:
+            watches.note_end_of_body()
+            return tear_down()
+
+        vars(case)["_callTearDown"] = note_and_tear_down
 
 
 @pytest.hookimpl(wrapper=True)

@@ -72,10 +72,11 @@ class Watch:
                 self._last = error
 
     def note_end_of_body(self) -> None:
+        """It leaves the cluster as it is, since a clean-up may check it."""
         if not self.is_over:
             self.failed_in_body = True
             with contextlib.suppress(LockstepError):
-                found = self.untold(is_final=False)
+                found = self._less_told(self._kept() or Findings(self._read()))
                 self.failed_in_body = bool(found.broken or found.reasons)
 
     def await_recovery(self) -> None:
@@ -93,12 +94,18 @@ class Watch:
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_read": None}
 
-    def untold(self, *, is_final: bool) -> Findings:
+    def _kept(self) -> Findings | None:
         if isinstance(self._last, LockstepError):
             raise self._last
-        if (found := copy.copy(self._last)) is None:
+        return copy.copy(self._last)
+
+    def untold(self, *, is_final: bool) -> Findings:
+        if (found := self._kept()) is None:
             record = self._read(is_last=True, may_put_off=not is_final)
             found, self.awaits_recovery = Findings(record), bool(record.get("unrecovered"))
+        return self._less_told(found)
+
+    def _less_told(self, found: Findings) -> Findings:
         if self._past and self._past.is_unknown and found.reasons[:1] == self._past.reasons[:1]:
             found.is_unknown = False
         past = self._past.broken if self._past else {}
