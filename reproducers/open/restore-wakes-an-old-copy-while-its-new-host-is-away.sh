@@ -1,0 +1,60 @@
+#!/bin/bash
+# Known issue: Restoring a lost store rolls a moved cluster back, if its old host missed the move's end and its new host stays away for 10 s.
+# Needs luck: it rests on real time, since the move must end before the leader misses the host that is cut off.
+# CONTROL=1 ends the cut before the store is lost.
+PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
+from nodes import *
+from relay import *
+import glob
+
+def steps(farm):
+    old_way, new_way = Relay(farm.address), Relay(farm.address)
+    leader = farm.spawn("controller", "--listen", farm.address, "--data", "controller")
+    farm.spawn("agent", "--name", "a", "--listen", "127.0.0.1:0", "--data", "a", "--server", old_way.url)
+    until(lambda: farm.get("hosts?up=1"), 300, "the host")
+    open("e.toml", "w").write('[[member]]\nname = "m"\ncommand = ["sleep", "1000"]\n')
+    cluster = farm.must("start", "e.toml", "--until", "1s")
+    farm.spawn("agent", "--name", "b", "--listen", "127.0.0.1:0", "--data", "b", "--server", new_way.url)
+    until(lambda: farm.get("hosts?up=2"), 300, "the other host")
+    farm.must("backup", "--data", "controller", "bk")
+
+    # The leader hears that the part has arrived only once its old host is cut off.
+    is_fetching, has_arrived = threading.Event(), threading.Event()
+
+    def watch(data):
+        if FETCHES_A_PART.match(data):
+            is_fetching.set()
+        elif AWAITS_A_DECISION.match(data) and not has_arrived.is_set():
+            old_way.is_cut = True
+            has_arrived.set()
+        elif is_fetching.is_set():
+            has_arrived.wait(2)
+
+    def status_on(host):
+        status = farm.get(f"clusters/{cluster}")
+        return status and status.get("members", {}).get("m", {}).get("host") == host and status
+
+    new_way.watch = watch
+    farm.spawn("drain", "a")
+    has_moved = has_arrived.wait(20) and until(lambda: status_on("b"), 10)
+    if not has_moved or farm.command("resume", cluster, "--until", "50s").returncode:
+        done(0, "the move did not end in time")
+    if CONTROL:
+        old_way.is_cut = False
+        until(lambda: not glob.glob("a/work/clusters/*"), 300, "the old part's removal")
+    leader.kill()
+    leader.wait()
+    shutil.rmtree("controller")
+
+    farm.must("restore", "--data", "controller", "bk")
+    old_way.is_cut, new_way.is_cut = False, True
+    farm.spawn("controller", "--listen", farm.address, "--data", "controller")
+    until(lambda: farm.get("hosts?up=1"), 300, "the old host")
+    resume = farm.command("resume", cluster, "--until", "2s", seconds=20)
+    status = status_on("a")
+    if resume.returncode == 0 and status and status["clock_ns"] < 50e9:
+        done(1, f"it was at 50s on b, and has now run to {status['clock_ns'] / 1e9}s on a")
+    done(0, f"the old copy did not run: {resume.stderr}")
+
+run(steps)
+PY
