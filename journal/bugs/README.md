@@ -29,10 +29,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [assertion-in-a-file-that-another-service-renamed-passes](assertion-in-a-file-that-another-service-renamed-passes.md) | A false assertion passed in a file that another service had renamed | mended |
 | [assertions-are-lost-where-run-is-hidden](assertions-are-lost-where-run-is-hidden.md) | Assertions were lost in another root, or under a mount over `/run` | mended |
 | [assertions-are-lost-where-run-is-read-only](assertions-are-lost-where-run-is-read-only.md) | Assertions were lost where `/run` was read-only or closed | mended |
+| [async-tear-downs-remove-hides-a-crash](async-tear-downs-remove-hides-a-crash.md) | A `remove()` in `asyncTearDown` hid a crash | mended |
 | [backslash-in-a-command-is-misread](backslash-in-a-command-is-misread.md) | A backslash in a command was misread | mended |
 | [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | mended |
 | [backup-exits-0-without-an-ended-searchs-findings](backup-exits-0-without-an-ended-searchs-findings.md) | A backup exited with 0 without an ended search's findings | mended |
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
+| [backup-misses-a-searchs-lost-no-verdict-run](backup-misses-a-searchs-lost-no-verdict-run.md) | A backup misses a search's lost `no-verdict` run | open |
 | [backup-of-a-busy-farm-from-afar-never-begins](backup-of-a-busy-farm-from-afar-never-begins.md) | A backup of a busy farm from afar never began | mended |
 | [backup-of-a-store-that-went-back-exits-0](backup-of-a-store-that-went-back-exits-0.md) | A backup of a store that had gone back exited with 0 | mended |
 | [backup-says-nothing-of-damaged-output](backup-says-nothing-of-damaged-output.md) | A backup said nothing of damaged output | mended |
@@ -313,6 +315,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fault-lines-from-go-are-not-joined](fault-lines-from-go-are-not-joined.md) | Fault lines that Go's `bufio` cut were not joined | mended |
 | [fault-on-a-member-that-is-off-passes](fault-on-a-member-that-is-off-passes.md) | A partition, link or throttle of a member that is off counts as having acted | mended |
 | [fault-refuses-a-process-name-with-a-space](fault-refuses-a-process-name-with-a-space.md) | `fault` refused a process whose name has a space | mended |
+| [fault-that-acts-in-a-copy-fails-its-source](fault-that-acts-in-a-copy-fails-its-source.md) | A fault that acts in a copy fails its source's test | open |
 | [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
@@ -324,6 +327,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [first-name-of-a-large-folder-costs-all](first-name-of-a-large-folder-costs-all.md) | Reading a folder's first names was charged for all of them | mended |
 | [first-request-is-not-repeated-after-a-reset](first-request-is-not-repeated-after-a-reset.md) | A command with one URL gave up if its first request was reset | mended |
 | [fixtures-report-excuses-its-test](fixtures-report-excuses-its-test.md) | A report that a pytest fixture got excused the test's broken assertion | mended |
+| [fixtures-worker-gets-a-report-in-vain](fixtures-worker-gets-a-report-in-vain.md) | A worker that a fixture forked got a report in vain | mended |
 | [flood-stalls-member-long-after-it-ends](flood-stalls-member-long-after-it-ends.md) | A flood stalled a member's programs long after it had ended | mended |
 | [flood-to-frozen-member-spoils-replay](flood-to-frozen-member-spoils-replay.md) | A flood to a frozen member spoiled replays | mended |
 | [flushed-mapping-counts-as-unflushed](flushed-mapping-counts-as-unflushed.md) | A flushed mapping of a shared file counted as unflushed | mended |
@@ -340,6 +344,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forgotten-multipart-upload-fails-a-pass](forgotten-multipart-upload-fails-a-pass.md) | One 404 from S3 in an upload turned a pass into `cluster-failed` | mended |
 | [fork-charges-copied-pages](fork-charges-copied-pages.md) | After a fork, the host's page copies were charged | mended |
 | [fork-cut-by-a-leader-change-stops-its-source-and-a-drain-loses-it](fork-cut-by-a-leader-change-stops-its-source-and-a-drain-loses-it.md) | A fork that a change of leader cut short stopped its source, and a drain lost it | mended |
+| [fork-forgets-pages-that-were-only-read](fork-forgets-pages-that-were-only-read.md) | A fork forgets pages that were only read | open |
 | [fork-ignores-the-agents-own-memory](fork-ignores-the-agents-own-memory.md) | A fork's estimate left out the agent's own memory | mended |
 | [fork-parts-folded-pages](fork-parts-folded-pages.md) | A fork took free memory from relatives with 70,000 mappings | mended |
 | [fork-refused-after-child-was-reaped](fork-refused-after-child-was-reaped.md) | Near the process limit, `EAGAIN` depended on the host | mended |
@@ -360,6 +365,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [free-computing-counts-no-load-from-a-small-mapping](free-computing-counts-no-load-from-a-small-mapping.md) | With free computing, loads from a small mapping are in no figure | mended |
 | [free-computing-counts-no-page-of-code](free-computing-counts-no-page-of-code.md) | With free computing, code was in no figure of memory | mended |
 | [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file were in no figure | mended |
+| [free-computing-hangs-a-calibration-loop](free-computing-hangs-a-calibration-loop.md) | Free computing hangs a calibration loop | open |
 | [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
 | [free-computing-misses-a-grown-mapping](free-computing-misses-a-grown-mapping.md) | With free computing, loads from a grown mapping were in no figure | mended |
 | [free-computing-reads-a-locked-page-from-the-disk](free-computing-reads-a-locked-page-from-the-disk.md) | With free computing, a locked page is read from the disk | open |
@@ -574,8 +580,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mapping-on-a-shared-volume-cannot-become-writable](mapping-on-a-shared-volume-cannot-become-writable.md) | A mapping on a shared volume could not be made writable | mended |
 | [member-frozen-from-its-start-never-runs-and-passes](member-frozen-from-its-start-never-runs-and-passes.md) | A member that was frozen from its start never ran, and passed | mended |
 | [member-frozen-in-its-skew-never-runs-and-passes](member-frozen-in-its-skew-never-runs-and-passes.md) | A member that was frozen in its skew never ran, and passed | mended |
+| [member-stays-over-its-memory-while-it-idles](member-stays-over-its-memory-while-it-idles.md) | A member stays over its memory while it idles | open |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
+| [memory-high-delays-whoever-calls-next](memory-high-delays-whoever-calls-next.md) | `memory.high` delays whoever calls next | open |
 | [memory-high-stalls-a-process-that-takes-no-memory](memory-high-stalls-a-process-that-takes-no-memory.md) | A lowered `memory.high` stalled a process that took no memory | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
@@ -607,6 +615,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [new-leader-forgets-the-only-fit-host](new-leader-forgets-the-only-fit-host.md) | A new leader forgot the only host that could run an episode | mended |
 | [new-leader-that-is-cut-off-keeps-the-lead-longer](new-leader-that-is-cut-off-keeps-the-lead-longer.md) | A leader that was cut off before any host had found it was replaced 2 s late | mended |
 | [new-threads-starve-old-ones](new-threads-starve-old-ones.md) | Threads that each started the next kept older ones off the CPU | mended |
+| [newcomer-is-killed-for-memory-in-the-servers-place](newcomer-is-killed-for-memory-in-the-servers-place.md) | A newcomer is killed for memory in the server's place | open |
 | [niceness-counts-for-nothing-beside-a-group](niceness-counts-for-nothing-beside-a-group.md) | Niceness counted for nothing beside a control group | mended |
 | [nonblocking-splice-from-unix-socket-hangs](nonblocking-splice-from-unix-socket-hangs.md) | A nonblocking `splice` from a Unix socket blocked | mended |
 | [object-store-outage-uses-up-attempts](object-store-outage-uses-up-attempts.md) | An outage of the object store used up attempts | mended |
@@ -690,6 +699,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pipe-packet-mode-loses-bytes](pipe-packet-mode-loses-bytes.md) | A pipe in packet mode lost bytes | mended |
 | [placement-ignores-the-agents-own-memory](placement-ignores-the-agents-own-memory.md) | Placement left out what the agent itself keeps for a cluster | mended |
 | [planned-cut-of-an-unused-port-passes](planned-cut-of-an-unused-port-passes.md) | A planned cut of an unused port passed | mended |
+| [plugin-drops-what-tear-down-returns](plugin-drops-what-tear-down-returns.md) | The plugin dropped what a `tearDown` returned | mended |
 | [podman-login-is-not-found](podman-login-is-not-found.md) | Podman's login was not found | mended |
 | [pods-example-fails-by-chance](pods-example-fails-by-chance.md) | The example of pods failed by chance, in two ways | mended |
 | [pods-false-assertion-passes](pods-false-assertion-passes.md) | A pod's false assertion passed | mended |
@@ -730,7 +740,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-marks-with-unlike-vars-share-a-boot](pytest-marks-with-unlike-vars-share-a-boot.md) | pytest marks whose variables were `1`, `1.0` and `True` shared a boot | mended |
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
 | [pytest-misses-a-farm-from-getfixturevalue](pytest-misses-a-farm-from-getfixturevalue.md) | pytest misses a farm from `getfixturevalue` | mended |
-| [pytest-misses-a-forked-workers-cluster-with-no-block](pytest-misses-a-forked-workers-cluster-with-no-block.md) | pytest missed a forked worker's cluster that had no block | mended |
+| [pytest-misses-a-forked-workers-cluster-with-no-block](pytest-misses-a-forked-workers-cluster-with-no-block.md) | pytest misses a forked worker's cluster that has no block | open |
 | [pytest-passes-a-broken-assertion-in-a-copy](pytest-passes-a-broken-assertion-in-a-copy.md) | pytest passed a broken assertion in a copy | mended |
 | [pytest-passes-a-crash-loop-beside-any-fault](pytest-passes-a-crash-loop-beside-any-fault.md) | pytest passed a crash loop beside any fault | mended |
 | [pytest-passes-if-a-block-ends-in-an-expected-error](pytest-passes-if-a-block-ends-in-an-expected-error.md) | pytest passed if a block ended in an expected error | mended |
@@ -846,6 +856,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | mended |
 | [reply-handed-to-another-thread-is-warped-over](reply-handed-to-another-thread-is-warped-over.md) | A reply that was handed to another thread was warped over | mended |
 | [reply-passes-its-own-pause](reply-passes-its-own-pause.md) | `resume --until` gave a later time, or `running`, if another caller ran the cluster at once | mended |
+| [report-that-kills-a-forked-worker-excuses-the-crash](report-that-kills-a-forked-worker-excuses-the-crash.md) | A report that killed a forked worker excused the crash | mended |
 | [rerun-deletes-users-files](rerun-deletes-users-files.md) | A later run deleted the user's `.pcap`, `.core` and `.stdout` files | mended |
 | [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | mended |
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
@@ -861,6 +872,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-brings-back-a-spent-drain-deadline-and-fails-a-cluster](restore-brings-back-a-spent-drain-deadline-and-fails-a-cluster.md) | A restore brought back a drain's spent deadline, and failed a cluster | mended |
 | [restore-brings-back-a-token-revoked-as-it-began](restore-brings-back-a-token-revoked-as-it-began.md) | A restore brought back a token that was revoked as it began | mended |
 | [restore-destroys-a-cluster-that-has-moved](restore-destroys-a-cluster-that-has-moved.md) | A restore destroyed a cluster that had moved | mended |
+| [restore-during-a-move-back-hangs-an-episode-for-ever](restore-during-a-move-back-hangs-an-episode-for-ever.md) | A restore during a move back hangs an episode for ever | open |
 | [restore-gives-queued-branches-a-cancelled-trunks-verdict](restore-gives-queued-branches-a-cancelled-trunks-verdict.md) | A restore gave queued branches a cancelled trunk's verdict | mended |
 | [restore-into-a-folder-sets-back-the-live-farm](restore-into-a-folder-sets-back-the-live-farm.md) | A restore into a folder set back the live farm | mended |
 | [restore-into-a-lost-store-kills-a-cluster-that-has-moved](restore-into-a-lost-store-kills-a-cluster-that-has-moved.md) | A restore of a lost store killed a cluster that had moved | mended |
@@ -879,12 +891,15 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-that-is-run-again-drops-every-token](restore-that-is-run-again-drops-every-token.md) | A restore that was run again dropped every token | mended |
 | [restore-turns-a-cancelled-search-into-a-clean-one](restore-turns-a-cancelled-search-into-a-clean-one.md) | A restore turned a cancelled search into a clean one | mended |
 | [restore-undoes-a-drain](restore-undoes-a-drain.md) | A restore undid a drain | mended |
+| [restore-wakes-an-old-copy-while-its-new-host-is-away](restore-wakes-an-old-copy-while-its-new-host-is-away.md) | A restore wakes an old copy while its new host is away | open |
 | [restore-with-a-late-mount-runs-episodes-again](restore-with-a-late-mount-runs-episodes-again.md) | A restore with a late mount ran episodes again that had verdicts | mended |
 | [restore-with-no-room-stops-the-farm-for-good](restore-with-no-room-stops-the-farm-for-good.md) | A restore with no room stopped the farm for good | mended |
 | [restored-mark-hides-an-old-store](restored-mark-hides-an-old-store.md) | Copying a backup over the objects hid that the store was old | mended |
 | [restored-results-are-deleted-at-once](restored-results-are-deleted-at-once.md) | Restored results were deleted at once | mended |
 | [restored-up-refuses-every-teams-token](restored-up-refuses-every-teams-token.md) | A restored `up` refused every team's token | mended |
+| [restoring-an-older-backup-first-undoes-a-drain](restoring-an-older-backup-first-undoes-a-drain.md) | Restoring an older backup first undoes a drain | open |
 | [results-hold-edited-image](results-hold-edited-image.md) | An image that was edited in mid-run was saved as edited | mended |
+| [results-of-another-owner-change-a-compose-batch](results-of-another-owner-change-a-compose-batch.md) | Results of another owner change a Compose batch | open |
 | [results-on-a-mount-are-silently-lost](results-on-a-mount-are-silently-lost.md) | `results` under a mount were left out with no notice | mended |
 | [results-with-odd-names-overwrite-each-other](results-with-odd-names-overwrite-each-other.md) | Results whose names are not UTF-8 overwrote each other | mended |
 | [resume-exits-0-without-resuming](resume-exits-0-without-resuming.md) | `resume` exited with 0 and left its cluster paused | mended |
@@ -893,6 +908,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [resumed-listing-skips-files](resumed-listing-skips-files.md) | A listing that was resumed on a new descriptor skipped files | mended |
 | [retention-forgets-the-host-that-a-batch-waits-for](retention-forgets-the-host-that-a-batch-waits-for.md) | Retention forgot the host that a batch waited for | mended |
 | [retry-and-why-give-up-on-a-member-that-starts-late](retry-and-why-give-up-on-a-member-that-starts-late.md) | `retry` and `why` gave up on a member that starts late | mended |
+| [retry-before-the-fork-skips-the-sweep](retry-before-the-fork-skips-the-sweep.md) | `retry` of a failure before the fork skips the sweep | open |
 | [retry-calls-a-shifted-draw-a-fix](retry-calls-a-shifted-draw-a-fix.md) | `retry` called a program fixed that only drew its numbers in another order | mended |
 | [retry-counts-untried-runs-as-passed](retry-counts-untried-runs-as-passed.md) | `retry` counted untried runs as passed | mended |
 | [retry-drops-the-relaunch-after-a-signal](retry-drops-the-relaunch-after-a-signal.md) | `retry` dropped the `relaunch` after a signal | mended |
@@ -900,6 +916,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-fixed-before-the-restart](retry-fixed-before-the-restart.md) | `retry` said `fixed` though no run reached the restart | mended |
 | [retry-fixed-by-rewording-a-line](retry-fixed-by-rewording-a-line.md) | `retry` said `fixed` though no fault found its line | mended |
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
+| [retry-heals-what-a-search-never-does](retry-heals-what-a-search-never-does.md) | `retry` heals what a search never does | open |
 | [retry-judges-runs-with-half-the-faults](retry-judges-runs-with-half-the-faults.md) | `retry` counted the failure of a run that had only the first faults | mended |
 | [retry-makes-one-power-loss-a-rolling-restart](retry-makes-one-power-loss-a-rolling-restart.md) | `retry` made one power loss a rolling restart | mended |
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
@@ -909,6 +926,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-of-a-drawn-fault-skips-the-files-later-ones](retry-of-a-drawn-fault-skips-the-files-later-ones.md) | `retry` of a drawn fault skipped the file's later ones | mended |
 | [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never healed | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
+| [retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict](retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict.md) | A retry of an earlier release's failure with an idle disk fault has no verdict | open |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
 | [retry-out-of-time-blames-the-old-programs](retry-out-of-time-blames-the-old-programs.md) | A retry that ran out of time blamed the old programs | mended |
 | [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` ran a trunk's faults without their branch | mended |
@@ -1008,6 +1026,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [service-stopped-by-a-signal-is-never-started-again](service-stopped-by-a-signal-is-never-started-again.md) | A service that a signal had stopped was never started again | mended |
 | [service-that-a-signal-ends-late-stays-down-in-a-quiet-spell](service-that-a-signal-ends-late-stays-down-in-a-quiet-spell.md) | A service that a signal ended late stayed down in a quiet spell | mended |
 | [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | mended |
+| [service-that-needs-the-tests-fails-after-their-pass](service-that-needs-the-tests-fails-after-their-pass.md) | A service that needs the tests fails the run after their pass | open |
 | [services-have-no-reverse-names](services-have-no-reverse-names.md) | A service's address led back to no name | mended |
 | [setup-wait-awaits-a-spare-that-is-kept-off](setup-wait-awaits-a-spare-that-is-kept-off.md) | `setup_wait` awaits a spare that is kept off | open |
 | [shared-boot-keeps-another-episodes-start-time](shared-boot-keeps-another-episodes-start-time.md) | Episodes that shared a boot were judged by the first one's `start` | mended |
@@ -1156,6 +1175,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [task-folders-link-count-crashes-chromium](task-folders-link-count-crashes-chromium.md) | The link count of `/proc/PID/task` did not count threads | mended |
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
 | [teams-tokens-get-small-wrong-answers](teams-tokens-get-small-wrong-answers.md) | Teams' tokens got three small wrong answers | mended |
+| [tear-down-checks-a-cluster-that-the-plugin-has-healed](tear-down-checks-a-cluster-that-the-plugin-has-healed.md) | A `tearDown` checked a cluster that the plugin had healed | mended |
 | [teardown-inside-a-hold-is-judged-despite-remove](teardown-inside-a-hold-is-judged-despite-remove.md) | A teardown inside a hold is judged despite remove() | open |
 | [template-beside-a-verdict-service-never-runs](template-beside-a-verdict-service-never-runs.md) | A template beside a verdict service never ran | mended |
 | [template-one-folder-too-deep-passes](template-one-folder-too-deep-passes.md) | A template that lay one folder too deep passed | mended |
@@ -1177,6 +1197,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [timeouts-of-one-member-are-one-cause](timeouts-of-one-member-are-one-cause.md) | All timeouts of one member are one cause | mended |
 | [timers-of-a-frozen-member-disagree-about-its-date](timers-of-a-frozen-member-disagree-about-its-date.md) | A frozen member's timers for one date disagreed | mended |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
+| [tmpfs-file-counts-against-the-group-that-began-it](tmpfs-file-counts-against-the-group-that-began-it.md) | A tmpfs file counts against the group that began it | open |
 | [tmpfs-outlasts-a-restart-of-its-service](tmpfs-outlasts-a-restart-of-its-service.md) | A tmpfs outlasted a restart of its service | mended |
 | [todo-test-of-node-is-a-failure](todo-test-of-node-is-a-failure.md) | A todo test of Node.js was a failure | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
@@ -1276,6 +1297,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | open |
 | [worker-in-the-background-passes-as-a-job](worker-in-the-background-passes-as-a-job.md) | A worker in the background passed as a job | mended |
 | [worker-that-memsets-a-pool-takes-its-parent-in-a-cgroup](worker-that-memsets-a-pool-takes-its-parent-in-a-cgroup.md) | In a cgroup, a worker's `memset` of a pool gets its parent killed too | open |
+| [workers-forks-take-cubic-time](workers-forks-take-cubic-time.md) | Workers' forks took cubic time | mended |
 | [wrapped-exceptions-are-one-cause](wrapped-exceptions-are-one-cause.md) | Wrapped exceptions were one cause | mended |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
 | [write-back-keeps-stores-past-the-end](write-back-keeps-stores-past-the-end.md) | Stores past a file's end outlasted a write-back | mended |
