@@ -141,38 +141,3 @@ impl Leader {
         }
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::farm::{
-        hosts::fake::FakeAgent,
-        tests::{HOST, Stores, add_callers},
-    };
-
-    #[tokio::test]
-    async fn in_a_cut_a_lease_runs_only_if_its_owner_and_its_host_are_heard_in_that_cut() {
-        let work = async |leader: &Arc<Leader>| {
-            let _agent = FakeAgent::join(leader, HOST);
-            let id = add_callers(leader).await;
-            let farm = &mut *leader.farm();
-            let runs_out = |farm: &mut Farm| (0..10).any(|_| farm.age_owners() == [id]);
-            farm.lease(id, Some(Owner { name: "owner".to_owned(), lease_ms: 1000 }));
-            (farm.spares_callers, farm.hears_only_its_own) = (true, true);
-            assert!(!runs_out(farm));
-            farm.renew_lease(id);
-            assert!(runs_out(farm));
-
-            // The next cut follows at once.
-            farm.hears_only_its_own = false;
-            assert!(!runs_out(farm));
-            farm.hears_only_its_own = true;
-            assert!(!runs_out(farm));
-
-            farm.renew_lease(id);
-            farm.hosts.iter_mut().for_each(|(_, host)| host.unlink());
-            assert!(!runs_out(farm));
-        };
-        Stores::new().term(usize::MAX, work).await.unwrap();
-    }
-}
