@@ -6,7 +6,7 @@ use crate::{
     farm::{
         batches::Batches,
         leader::Leader,
-        state::{Farm, Host, OWNER_FOLDER, owner_key},
+        state::{Farm, OWNER_FOLDER, owner_key},
     },
     principal::Principal,
     store::Write,
@@ -26,23 +26,6 @@ impl Farm {
     /// Gives the write that keeps a cluster's owner once it has ended.
     pub(super) fn save_owner(&self, id: ClusterId) -> Option<Write> {
         self.leases.get(&id).map(|lease| Write::put(owner_key(id), &lease.owner))
-    }
-
-    /// Gives the clusters whose leases run out in this tick. A cut stops those that it may part from owner or host.
-    fn age_owners(&mut self) -> Vec<ClusterId> {
-        self.owned_on_this_side.retain(|_| self.hears_only_its_own);
-        let is_on_this_side = |id| {
-            let mut parts = self.clusters.get(id).into_iter().flat_map(|cluster| &cluster.parts);
-            self.owned_on_this_side.contains(id) && parts.all(|it| self.hosts.get(&it.host).is_some_and(Host::is_heard))
-        };
-        let mut expired = Vec::new();
-        for (id, lease) in &mut self.leases {
-            if (!self.spares_callers || is_on_this_side(id)) && lease.runs_out_in(TICK) {
-                tracing::info!(cluster = %id, owner = lease.owner.name, "removed, since its owner's lease ran out");
-                expired.push(*id);
-            }
-        }
-        expired
     }
 }
 
@@ -71,7 +54,7 @@ impl Leader {
         let is_its = |id, owner: &str| owner == elsewhere || owner == name && farm.team_of(id).as_ref() == Some(team);
         let its = farm.leases.iter().filter(|(id, lease)| is_its(**id, &lease.owner.name));
         for id in Vec::from_iter(its.map(|(id, _)| *id)) {
-            farm.renew_lease(id);
+            farm.leases.entry(id).and_modify(|lease| lease.unrenewed = Duration::ZERO);
             drop(self.onlookers.enter(Some(id)));
         }
     }
@@ -131,8 +114,13 @@ impl Leader {
     pub(in crate::farm) async fn keep_watching_owners(self: &Arc<Self>) -> Infallible {
         loop {
             let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.may_blame()) else { continue };
-            let farm = &mut *self.farm();
-            let mut expired = farm.age_owners();
+            let (farm, mut expired) = (&mut *self.farm(), Vec::new());
+            for (id, lease) in &mut farm.leases {
+                if !farm.spares_callers && lease.runs_out_in(TICK) {
+                    tracing::info!(cluster = %id, owner = lease.owner.name, "removed, since its owner's lease ran out");
+                    expired.push(*id);
+                }
+            }
             farm.unclaimed.values_mut().flatten().for_each(|waited| *waited += TICK);
             expired
                 .extend(farm.unclaimed.iter().filter(|(_, waited)| **waited > Some(CLAIM_PATIENCE)).map(|(id, _)| *id));

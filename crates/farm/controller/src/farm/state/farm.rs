@@ -61,8 +61,6 @@ pub struct Farm {
     pub spares_callers: bool,
     /// That is so though it hears agents on its own machine or another network, which can take the others' episodes.
     pub hears_only_its_own: bool,
-    /// The clusters whose owners have been heard meanwhile, and so are on its side of any cut.
-    pub owned_on_this_side: HashSet<ClusterId>,
     /// The lost hosts whose callers' clusters are kept for now, and for how long other hosts have been back without them.
     pub limbo: HashMap<String, Duration>,
     pub is_restored: bool,
@@ -82,13 +80,6 @@ pub struct Farm {
 impl Farm {
     pub fn lease(&mut self, id: ClusterId, owner: Option<Owner>) {
         self.leases.extend(owner.map(|owner| (id, Lease { owner, unrenewed: Duration::ZERO })));
-        self.renew_lease(id);
-    }
-
-    pub fn renew_lease(&mut self, id: ClusterId) {
-        let Some(lease) = self.leases.get_mut(&id) else { return };
-        lease.unrenewed = Duration::ZERO;
-        self.owned_on_this_side.extend(self.hears_only_its_own.then_some(id));
     }
 
     /// Only the object store can say that an id is unknown. One that is not here may have ended a moment ago.
