@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use std::{
     collections::{HashMap, HashSet},
     convert::Infallible,
+    net::IpAddr,
     pin::pin,
     sync::atomic::Ordering::Relaxed,
     time::Duration,
@@ -74,11 +75,15 @@ impl Farm {
         count(|host| host.has_joined && host.is_missed()) > count(Host::is_heard)
     }
 
+    /// The routes on which another machine is reached.
+    pub(super) fn working_networks(&self) -> HashSet<Option<IpAddr>> {
+        self.hosts.values().filter(|host| !host.is_local && host.is_reached()).map(|host| host.route).collect()
+    }
+
     /// How many hosts on other machines are missed, on networks where no such machine is reached.
     fn missed_elsewhere(&self) -> usize {
-        let others = || self.hosts.values().filter(|host| !host.is_local);
-        let working: HashSet<_> = others().filter(|host| host.is_reached()).map(|host| host.route).collect();
-        others().filter(|host| host.is_missed() && !working.contains(&host.route)).count()
+        let working = self.working_networks();
+        self.hosts.values().filter(|host| !host.is_local && host.is_missed() && !working.contains(&host.route)).count()
     }
 }
 

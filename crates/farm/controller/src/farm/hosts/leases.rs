@@ -44,18 +44,22 @@ impl Hosts<'_> {
     fn tick(self, farm: &mut Farm) {
         self.age_unfound(farm, TICK);
         let (mut expired, mut spared) = (Vec::new(), Vec::new());
+        let working = farm.working_networks();
         let view = |host: &Host| (host.offer(), host.is_heard());
         farm.hosts.change_all(view, |name, host| {
             if !host.is_expected() {
                 return;
             }
+            // This outlasts the outage, since the hosts of a network do not all come back at once.
+            host.network_was_out = !host.is_heard() && (host.network_was_out || !working.contains(&host.route));
             let is_spared = farm.spares_callers
                 && !host.has_successor()
                 && farm.clusters.on(name).any(|(_, cluster)| cluster.batch().is_none());
             if (!is_spared || farm.hears_only_its_own) && !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
                 host.silence += TICK;
             }
-            if is_spared && farm.hears_only_its_own && !host.is_local && host.is_missed() && host.silence >= LEASE {
+            let may_be_beyond_cut = !host.is_local && host.is_missed() && host.network_was_out;
+            if is_spared && farm.hears_only_its_own && may_be_beyond_cut && host.silence >= LEASE {
                 host.silence = SILENCE;
                 // Its agent would dial again anyway, and a start that waits for its answer can go elsewhere.
                 host.unlink();
@@ -142,6 +146,28 @@ mod tests {
             assert!(farm.hosts[HOST].state() == HostState::Silent && farm.clusters[&id].loss.is_none());
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_host_is_spared_only_if_its_own_network_has_been_out_since_it_was_heard() {
+        let state_if_neighbour_is_silent = async |ticks: std::ops::Range<u32>| {
+            let work = async |leader: &Arc<Leader>| {
+                let _agents = [HOST, "neighbour"].map(|name| FakeAgent::join(leader, name));
+                add_callers(leader).await;
+                let farm = &mut *leader.farm();
+                farm.hosts.iter_mut().for_each(|(_, host)| host.is_local = false);
+                (farm.spares_callers, farm.hears_only_its_own) = (true, true);
+                for tick in 0..100 {
+                    farm.hosts.get_mut("neighbour").unwrap().silence = SILENCE * u32::from(ticks.contains(&tick));
+                    Hosts::of(leader).tick(farm);
+                }
+                farm.hosts[HOST].state()
+            };
+            Stores::new().term(usize::MAX, work).await.unwrap()
+        };
+        assert_eq!(state_if_neighbour_is_silent(0..0).await, HostState::Lost);
+        // The neighbour is back first, just before the lease would end.
+        assert_eq!(state_if_neighbour_is_silent(0..38).await, HostState::Silent);
     }
 
     #[tokio::test(start_paused = true)]

@@ -49,6 +49,8 @@ pub struct Host {
     pub is_local: bool,
     /// The leader's own address on the network that leads to it.
     pub route: Option<IpAddr>,
+    /// Since it was last heard there has been a time when no machine on that network was reached.
+    pub network_was_out: bool,
     /// It has had a link in this term.
     pub has_joined: bool,
     /// For how long the leader could have heard it, and has not.
@@ -77,6 +79,7 @@ impl Host {
             route: api::link::address_towards(record.agent.address).ok().map(|own| own.to_canonical()),
             record,
             link: None,
+            network_was_out: false,
             has_joined: false,
             silence: Duration::ZERO,
             has_hung_up: false,
