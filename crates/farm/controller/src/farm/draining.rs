@@ -113,9 +113,10 @@ impl Leader {
             }
             let why = cluster.moves.setback.as_ref().map(|(why, _)| format!(": {why}")).unwrap_or_default();
             let reason = format!("host {name} was drained, and the cluster had not moved by the deadline{why}");
-            farm.note_unmoved(name, id);
+            let hosts = cluster.hosts();
+            hosts.iter().for_each(|host| farm.note_unmoved(host, id));
             self.fail(farm, id, Loss { was_drained: true, ..Loss::new(Cause::LostHost, reason) });
-            self.journal.write(farm.hosts[name].save());
+            self.journal.write(Vec::from_iter(hosts.iter().filter_map(|it| farm.hosts.get(it)).flat_map(Host::save)));
         }
     }
 
@@ -238,10 +239,12 @@ mod tests {
     use crate::farm::{
         Hosts,
         hosts::fake::FakeAgent,
-        tests::{HOST, Stores, add_callers},
+        state::Origin,
+        tests::{HOST, Stores, add_callers, episode},
     };
     use futures_util::FutureExt;
     use lockstep_api::{DrainRequest, link::PartState};
+    use lockstep_placing::Kind;
 
     #[tokio::test]
     async fn a_drain_counts_its_failed_clusters_until_it_is_undone() {
@@ -252,6 +255,27 @@ mod tests {
             drain(true).unwrap();
             leader.drain_hosts(&mut leader.farm(), Duration::ZERO);
             assert_eq!([true, false, true].map(|it| drain(it).unwrap().unmoved), [1, 0, 0]);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_spread_cluster_that_fails_at_a_deadline_counts_on_each_of_its_drained_hosts() {
+        let work = async |leader: &Arc<Leader>| {
+            let (id, names) = (ClusterId::random(), ["a", "b", "undrained"]);
+            let agents = names.map(|name| FakeAgent::join(leader, name));
+            let origin =
+                Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap(), team: <_>::default() };
+            let hosts = names.map(str::to_owned).into();
+            let cluster = Cluster::new(origin, Arc::new(episode()), Kind::of(&episode()), hosts, Demand::default());
+            leader.add_cluster(&mut leader.farm(), id, cluster);
+            agents.iter().for_each(|agent| agent.report(id, PartState::Paused));
+            for name in ["a", "b"] {
+                Hosts::of(leader).set_drain(name, DrainRequest { drain: true, deadline_ms: Some(0) }).unwrap();
+            }
+            let farm = &mut *leader.farm();
+            leader.drain_hosts(farm, Duration::ZERO);
+            assert_eq!(names.map(|name| farm.hosts[name].record.drain.unmoved), [1, 1, 0]);
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
     }

@@ -40,7 +40,7 @@ pub const HOST: &str = "host";
 const BRANCHES: &str = "fork_at = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['true']\n\
                         [[branch]]\nname = 'x'\n[[branch]]\nname = 'y'\n[[branch]]\nname = 'z'";
 
-fn episode() -> Episode {
+pub fn episode() -> Episode {
     lockstep_episode::parse(BRANCHES, "e.toml".as_ref(), Programs::OnTheFarm).unwrap()
 }
 
