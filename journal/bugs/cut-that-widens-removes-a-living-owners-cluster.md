@@ -6,4 +6,4 @@
 - **Fix:** That part of the fix is undone. No owner's lease runs while callers' clusters are spared.
 - **Weighed, and not built:** Counting an owner as on the leader's side only once it has been heard for longer than agents need to come back. That mends a flap, but a cut that widens cannot be told from an owner's death.
 - **Cost:** [A dead owner's clusters stay](owners-leases-stand-still-on-a-healthy-local-agent.md) for up to ten minutes again.
-- **Test:** `reproducers/open/owners-leases-stand-still-on-a-healthy-local-agent.sh` shows that leases stand still. In the tester's script the cluster now outlasts the cut.
+- **Test:** `a_lease_stands_still_in_a_cut_though_its_owner_was_heard_in_it`. In the tester's script the cluster now outlasts the cut.

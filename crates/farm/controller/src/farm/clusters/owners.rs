@@ -129,3 +129,35 @@ impl Leader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::farm::{
+        hosts::fake::FakeAgent,
+        tests::{HOST, Stores, add_callers},
+    };
+
+    #[tokio::test]
+    async fn a_lease_stands_still_in_a_cut_though_its_owner_was_heard_in_it() {
+        let work = async |leader: &Arc<Leader>| {
+            let _agent = FakeAgent::join(leader, HOST);
+            let id = add_callers(leader).await;
+            {
+                let farm = &mut *leader.farm();
+                (farm.spares_callers, farm.hears_only_its_own) = (true, true);
+                farm.lease(id, Some(Owner { name: "owner".to_owned(), lease_ms: 60_000 }));
+            }
+            // The wait for a claim shows when a tick has passed.
+            leader.await_claim([id]);
+            let tick = async {
+                while leader.farm().unclaimed[&id] == Some(Duration::ZERO) {
+                    tokio::time::sleep(TICK / 10).await;
+                }
+            };
+            tokio::select! { never = leader.keep_watching_owners() => match never {}, () = tick => {} }
+            assert_eq!(leader.farm().leases[&id].unrenewed, Duration::ZERO);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+}
