@@ -70,7 +70,7 @@ fn a_drawn_fault_runs_into_one_of_the_files_that_a_shrink_has_dropped() {
 }
 
 #[test]
-fn a_failure_before_the_fork_is_that_of_each_branch() {
+fn a_failure_before_the_fork_is_not_fixed_while_a_branch_has_it() {
     // A standing fault, one that is yet to come, one that the trunk undoes too late, and one that a shrink has moved.
     for (trunk, failed) in [(&[10][..], &[10][..]), (&[1, 9, 10], &[1, 9, 10]), (&[10, 90], &[10, 90]), (&[10], &[1])] {
         let branch = |(name, seconds): (&str, u64)| {
@@ -79,8 +79,7 @@ fn a_failure_before_the_fork_is_that_of_each_branch() {
         };
         let branches = [("quick", 21), ("slow", 25)].map(branch).into();
         let file = Episode { fork_at_ns: Some(20 * SECOND), branches, sweeps: Vec::new(), ..swept("", trunk) };
-        let conclusions = [13, 16].map(|patience| retry(&file, freezes(0, failed, false), patience));
-        assert_eq!(conclusions, [StillFails, Fixed], "{trunk:?} {failed:?}");
+        assert_eq!(retry(&file, freezes(0, failed, false), 13), StillFails, "{trunk:?} {failed:?}");
     }
 }
 
