@@ -101,7 +101,7 @@ The old programs' rate comes from that aim alone. With each seed the new program
 - each fault by up to three *landmarks*: earlier lines that are much rarer than all that followed them, such as `snapshot starting` before a few heartbeats;
 - each aim with no change of places.
 
-Then the faults are shifted together to times that are spread evenly from `fork_at` to the run's end, and the later ones are delayed alone. They are lengthened too, together and alone, up to the sweep's `lasting` and with other sizes. Written ones are also run as the file has them, with the branch of that name, or each that was yet to be forked, or else each that has them all, and with all that were drawn. Beside drawn faults, the file's own do not move, and are tried both as the failure had them and as they are written.
+Then the faults are shifted together to times that are spread evenly from `fork_at` to the run's end, and the later ones are delayed alone. They are lengthened too, together and alone, up to the sweep's `lasting` and with other sizes. Written ones are also run as the file has them, with the branch of that name, or else each that has them all, and with all that were drawn. Beside drawn faults, the file's own do not move, and are tried both as the failure had them and as they are written.
 Only the failure in question counts in such a run. It gives `still_fails` if a search could have drawn that plan, or the old programs pass it, and else `no_verdict`.
 A failure in the last quarter is put down to a last check, and without a `fork_at` an earlier one of both programs to a set-up, unless the new ones survive the faults nearer to that end. If a sweep has `faults` or `gap`, the last quarter is tried only as far as it reaches. Times count from each run's own set-up if the file's do.
 

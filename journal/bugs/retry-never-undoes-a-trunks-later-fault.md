@@ -1,7 +1,7 @@
-# `retry` never undid a trunk's later fault
+# `retry` never undoes a trunk's later fault
 
 - **Found by:** The tester of [the fix for later faults](retry-says-fixed-though-a-later-written-fault-still-fails.md), a model. That fix brought it.
-- **How it showed:** A trunk fills a disk from 1 s to 9 s, and again at 15 s. Its branch frees it at 22 s. The old driver fails at 6 s. `run` passes the fix, but `retry` keeps the disk full for good, and says `still_fails`. Before, it said `fixed`.
+- **How it shows:** A trunk fills a disk from 1 s to 9 s, and again at 15 s. Its branch frees it at 22 s. The old driver fails at 6 s. `run` passes the fix, but `retry` keeps the disk full for good, and says `still_fails`. Before, it said `fixed`.
 - **Cause:** The failure came [before the fork](retry-of-a-failure-before-the-fork-never-heals.md), so `plans_like` in `retry/shifts.rs` offers the trunk's plan alone. `Times::of` used to skip that as already run. Now it keeps it, since one of its faults had not begun.
-- **Fix:** That of the failure before the fork: the plans of the branches that were yet to come take the place of the trunk's.
-- **Test:** The second case of `origins::a_failure_before_the_fork_is_that_of_each_branch` in the simulated search. The tester's script passes too.
+- **Fix:** None. **Open.** Running the branches in place of the trunk's plan mended it, but gave [a false `fixed`](retry-heals-what-a-search-never-does.md), and was undone with [the second attempt for a failure before the fork](retry-of-a-failure-before-the-fork-never-heals.md).
+- **Test:** Its script, in `reproducers/open`.

@@ -12,7 +12,6 @@ mod margins;
 mod shifts;
 mod side;
 mod target;
-mod unforked;
 
 use crate::{
     failure::{self, Fingerprint},

@@ -3,7 +3,7 @@
 //! A correct program may fail under faults at times that no sweep allows. So such a failure is only known to be the bug if the
 //! old programs pass the same plan.
 
-use super::{bursts, margins::Margin, unforked};
+use super::{bursts, margins::Margin};
 use crate::{
     edits,
     explore::{BRANCH_STEM, Rules},
@@ -11,7 +11,7 @@ use crate::{
 };
 use itertools::Itertools;
 use lockstep_api::FailureKind;
-use lockstep_episode::{Action, Branch, Episode, Fault, Span, Sweep, SweepAction};
+use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, Span, Sweep, SweepAction};
 use lockstep_record::Record;
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
@@ -100,23 +100,25 @@ fn plans_like(episode: &Episode, failed: &Episode) -> Vec<Vec<Fault>> {
     own.into_iter().map(|faults| with_trunk(episode, faults)).filter(has_all).chain(trunk).collect()
 }
 
+/// Whether a run was a trunk that ended while a written branch of an episode was yet to be forked.
+fn came_before_fork(episode: &Episode, failed: &Episode, end_ns: u64) -> bool {
+    failed.as_branch.iter().all(ForkPoint::is_to_own_seed)
+        && !failed.faults.iter().any(|fault| fault.drawn)
+        && episode.branches.iter().any(|it| it.is_written() && episode.fork_time_ns(it) >= end_ns)
+}
+
 impl Times {
     pub fn of(episode: &Episode, failed: &Episode, end_ns: u64) -> Self {
         let is_named = |it: &&Branch| it.is_written() && failed.as_branch.iter().any(|fork| fork.name == it.name);
         let branch = episode.branches.iter().find(is_named);
         let faults = with_trunk(episode, branch.map_or(&[], |branch| &branch.faults));
-        let to_come = unforked::plans(episode, failed, end_ns);
-        let mut origins = match branch {
-            Some(_) => vec![faults.clone()],
-            None if to_come.is_empty() || !episode.sweeps.is_empty() => plans_like(episode, failed),
-            None => to_come.clone(),
-        };
+        let mut origins = if branch.is_some() { vec![faults.clone()] } else { plans_like(episode, failed) };
         let drawn = Vec::from_iter(failed.faults.iter().filter(|fault| fault.drawn).cloned());
         let has_own_draws = faults.iter().any(|fault| fault.drawn);
         let with_drawn = (!drawn.is_empty() && !has_own_draws).then(|| with_trunk(episode, &drawn));
         let had_all = pair(&failed.faults, failed.latency_ns).iter().all(|span| span.start.at_ns <= end_ns);
         let is_as_written = had_all
-            && to_come.is_empty()
+            && !came_before_fork(episode, failed, end_ns)
             && origins.iter().chain(&with_drawn).any(|own| as_timed(own) == as_timed(&failed.faults));
         origins.retain(|own| !is_as_written && !own.is_empty());
         Self {

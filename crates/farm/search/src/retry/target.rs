@@ -3,10 +3,7 @@
 //! A moment is a delay after a line, its *cue*. Members of one table may have other roles in the other run, such as who
 //! leads. They are matched by the shapes of line that they have printed so far. Both are guesses, so there are several [`Way`]s.
 
-use super::{
-    cues::{LANDMARKS_OF_A_FAULT, Landmark, MAX_DELAY_NS, cues, landmarks},
-    unforked,
-};
+use super::cues::{LANDMARKS_OF_A_FAULT, Landmark, MAX_DELAY_NS, cues, landmarks};
 use crate::{
     edits, failure,
     run::{Plan, lines, met},
@@ -136,8 +133,7 @@ impl Target {
             true => old.clone().with_one_seed().with_draws(record.members.iter().map(|it| &it.draw_keys[..])),
             false => old.clone().with_one_seed(),
         });
-        let (_, mut spans) = edits::keep(&spans, old.latency_ns, |nth| spans[nth].start.at_ns <= record.clock_ns);
-        unforked::undo(&mut spans, new, old, record.clock_ns);
+        let (_, spans) = edits::keep(&spans, old.latency_ns, |nth| spans[nth].start.at_ns <= record.clock_ns);
         let (start_ns, limit_ns) = (new.fork_at_ns.unwrap_or(0), old.limit_ns.min(new.limit_ns));
         let reach_ns = new.sweeps.iter().map(|sweep| start_ns + sweep.reach_ns());
         let last_ns = spans.iter().map(|span| span.end_ns() + MAX_DELAY_NS).chain(reach_ns).max().unwrap_or(0);

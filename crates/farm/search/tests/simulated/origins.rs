@@ -91,3 +91,14 @@ fn a_branchs_own_fault_comes_though_the_trunk_failed_before_the_fork() {
     let file = Episode { fork_at_ns: Some(20 * SECOND), branches, sweeps: Vec::new(), ..swept("", &[1, 9]) };
     assert_eq!([12, 40].map(|patience| retry(&file, file.faults.clone(), patience)), [StillFails, Fixed]);
 }
+
+#[test]
+fn a_mild_branch_does_not_answer_for_the_last_of_many() {
+    let branch = |seconds: u64| {
+        let faults = vec![Fault::new(seconds * SECOND, Action::Thaw { member: 0 })];
+        Branch { name: format!("thaw-{seconds}"), faults, trunk: 0 }
+    };
+    let branches = (21..=60).map(branch).collect();
+    let file = Episode { fork_at_ns: Some(20 * SECOND), branches, sweeps: Vec::new(), ..swept("", &[10]) };
+    assert_eq!(retry(&file, file.faults.clone(), 49), StillFails);
+}
