@@ -1,7 +1,7 @@
 //! Namespaces and control groups, as the usual tools drive them, through forks, power losses and replays.
 
 use crate::support::{
-    Scratch,
+    Farm, Scratch,
     members::{member, on_one_host_and_on, verdict_member},
     programs::program_episode,
 };
@@ -56,4 +56,26 @@ fn a_replay_has_the_same_kills_and_delays_for_memory() {
 fn a_groups_limits_on_memory_end_with_their_cause() {
     let scratch = Scratch::new();
     scratch.compile("programs/passing_limits.c", &[]).run(&program_episode("1h", &[]), &[]).ok();
+}
+
+#[test]
+fn a_groups_limits_on_memory_meet_all_growth() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/lasting_limits.c", &[]).run(&program_episode("1h", &[]), &[]).ok();
+}
+
+#[test]
+fn a_copy_of_a_replay_is_not_delayed_for_what_was_held() {
+    let group = "cd /sys/fs/cgroup; echo +memory > cgroup.subtree_control; mkdir g; cd g; echo 0 > cgroup.procs; exec python3 -c \"$0\"";
+    let holder = "import os, time
+held = b'x' * (64 << 20)
+os.write(os.open('memory.high', os.O_WRONLY), b'1M')
+began = time.monotonic(); time.sleep(400); time.sleep(1)
+os._exit(time.monotonic() - began > 500)";
+    let farm = Farm::up(1);
+    farm.run(&format!("seed = 1\ncomputing = 'free'\n{}", verdict_member("m", &["sh", "-ec", group, holder])), &[])
+        .exits(0);
+    let replay = farm.lockstep(&["replay", "out/episode", "--until", "300s"]).ok();
+    let copy = farm.lockstep(&["fork", &replay]).ok();
+    farm.lockstep(&["wait", &copy]).exits(0);
 }

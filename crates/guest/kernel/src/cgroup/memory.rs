@@ -75,8 +75,10 @@ pub struct Account {
     pub events: [Cell<u64>; 5],
     pub changes: Rc<Changes>,
     safe_until_host_ns: Cell<u64>,
-    /// What was above `high` at the last look.
+    /// What is above `high` and is no longer growth. Any look lowers it to what it finds.
     excess_bytes: Cell<u64>,
+    /// Its shared memory at the last look that found it within `max`.
+    shared_bytes_within_max: Cell<u64>,
 }
 
 /// The pages of a file in memory, which count against the group that first wrote it.
@@ -183,10 +185,9 @@ impl Cgroup {
         self.review_bounds();
         self.doubt_memory();
         if self.memory.lowest_limit().is_some() {
-            let used =
-                self.kill_down_to_max(&process::current(), Occasion::Setting, &HostTime::new(meter::host_now_ns));
-            // What it holds already is no growth.
-            self.memory.excess_bytes.set(used.zip(settings.high).map_or(0, |(used, high)| used.saturating_sub(high)));
+            // What the next look finds is no growth. In a replay, that look comes only in a copy.
+            self.memory.excess_bytes.set(u64::MAX);
+            self.kill_down_to_max(&process::current(), Occasion::Setting, &HostTime::new(meter::host_now_ns));
         }
     }
 
@@ -239,9 +240,10 @@ impl Cgroup {
                 self.memory.settings().max.unwrap_or(0) >> 20,
             ));
             self.kill_for_memory(&victim);
-            // The limit held when another thread last ran, so only this one has grown past it.
+            // Another thread may have taken private pages in a burst for which it has yet to be judged. Those still count.
             if !matches!(occasion, Occasion::Setting | Occasion::Allocation) && Rc::ptr_eq(&victim, &thread.process) {
-                self.excuse_overshoot(&victim, u64::MAX);
+                let shared_bytes = sched::off_the_clock(|| self.shared_bytes());
+                self.excuse_overshoot(&victim, shared_bytes.saturating_sub(self.memory.shared_bytes_within_max.get()));
             }
         }
         used
@@ -255,17 +257,28 @@ impl Cgroup {
             return None;
         }
         let limit = self.memory.lowest_limit().unwrap_or(0);
-        let measure = |precision| self.counted_bytes(precision);
-        let used = *used.insert(sched::off_the_clock(|| Precision::exact_past(limit, measure)));
+        let Settings { max, high, .. } = self.memory.settings();
+        let used = *used.insert(sched::off_the_clock(|| {
+            let used = Precision::exact_past(limit, |precision| self.counted_bytes(precision));
+            if max.is_some_and(|max| used <= max) {
+                self.memory.shared_bytes_within_max.set(self.shared_bytes());
+            }
+            used
+        }));
+        self.memory.excess_bytes.update(|excess| excess.min(high.map_or(0, |high| used.saturating_sub(high))));
         let room_ns = limit.saturating_sub(used) / MOST_BYTES_PER_NS;
         self.memory.safe_until_host_ns.set(meter::lap_began_ns() + room_ns);
-        let max = self.memory.settings().max.filter(|&max| used > max)?;
+        let max = max.filter(|&max| used > max)?;
         sched::off_the_clock(|| process::choose_victim(&self.survivors(), max, Process::used_bytes))
             .map(|(_, victim)| victim.pid.into())
     }
 
     fn survivors(self: &Rc<Self>) -> Vec<Rc<Process>> {
         self.all_living().into_iter().filter(|process| process.is_alive()).collect()
+    }
+
+    fn shared_bytes(self: &Rc<Self>) -> u64 {
+        mm::shared_bytes(&Vec::from_iter(self.survivors().iter().filter_map(|process| process.space())))
     }
 
     /// What counts against its limits. This leaves no trace.

@@ -502,7 +502,7 @@ impl AddressSpace {
 /// less any [overshoot](super::overshoot).
 pub fn held_bytes(spaces: impl Iterator<Item = Rc<AddressSpace>>, precision: Precision) -> u64 {
     let spaces: BTreeMap<_, _> = spaces.map(|space| (Rc::as_ptr(&space), space)).collect();
-    let (mut runs, mut shared) = (Vec::new(), BTreeMap::new());
+    let (mut runs, shared) = (Vec::new(), shared_memories(spaces.values()));
     let mut bytes = 0;
     for space in spaces.values() {
         bytes += space.unlisted_bytes(precision);
@@ -514,15 +514,27 @@ pub fn held_bytes(spaces: impl Iterator<Item = Rc<AddressSpace>>, precision: Pre
                 runs.push((origin.era, shifted(run.clone(), origin.moved_by.wrapping_neg())));
             }
         }
-        for region in space.regions.borrow().iter().take_while(|_| space.has_shared_memory()) {
+    }
+    let names: RangeSet<_> = runs.into_iter().map(|(era, run)| (era, run.start)..(era, run.end)).collect();
+    bytes += names.iter().map(|run| run.end.1 - run.start.1).sum::<usize>();
+    let has_overshoot = shared.iter().any(|memory| memory.overshoot_bytes.get() > 0);
+    let excused_bytes = if has_overshoot { excused_bytes(&Vec::from_iter(spaces.into_values())) } else { 0 };
+    bytes as u64 + shared.iter().map(|memory| memory.bytes()).sum::<u64>() - excused_bytes
+}
+
+/// All the shared memory that any of some spaces maps a part of, with any overshoot.
+pub fn shared_bytes(spaces: &[Rc<AddressSpace>]) -> u64 {
+    shared_memories(spaces.iter()).iter().map(|memory| memory.bytes()).sum()
+}
+
+fn shared_memories<'a>(spaces: impl Iterator<Item = &'a Rc<AddressSpace>>) -> Vec<Rc<SharedMemory>> {
+    let mut shared = BTreeMap::new();
+    for space in spaces.filter(|space| space.has_shared_memory()) {
+        for region in space.regions.borrow().iter() {
             if let Backing::Shared(memory) = &region.backing {
                 shared.insert(Rc::as_ptr(memory), memory.clone());
             }
         }
     }
-    let names: RangeSet<_> = runs.into_iter().map(|(era, run)| (era, run.start)..(era, run.end)).collect();
-    bytes += names.iter().map(|run| run.end.1 - run.start.1).sum::<usize>();
-    let has_overshoot = shared.values().any(|memory| memory.overshoot_bytes.get() > 0);
-    let excused_bytes = if has_overshoot { excused_bytes(&Vec::from_iter(spaces.into_values())) } else { 0 };
-    bytes as u64 + shared.values().map(|memory| SharedMemory::bytes(memory)).sum::<u64>() - excused_bytes
+    shared.into_values().collect()
 }

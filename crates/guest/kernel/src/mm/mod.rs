@@ -34,7 +34,7 @@ mod wires;
 mod writes;
 
 pub use absent::{AT_ABSENT, note_absent, pass_absent};
-pub use census::{Precision, held_bytes};
+pub use census::{Precision, held_bytes, shared_bytes};
 pub use chores::do_chore;
 pub use extent::{Extent, overlap, parts};
 pub use fault::{
