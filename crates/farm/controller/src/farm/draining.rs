@@ -32,6 +32,9 @@ impl Leader {
                 let farm = &mut *self.farm();
                 let began = std::mem::replace(&mut last_turn, Instant::now());
                 let has_stalled = farm.lease_tick_began.map_or(began, |tick| tick.min(began)).elapsed() > SILENCE;
+                if !has_stalled {
+                    farm.excuse_doubts(last_turn - began);
+                }
                 self.drain_hosts(farm, if has_stalled { last_turn - began } else { Duration::ZERO })
             };
             let _ = tokio::time::timeout(if is_busy { BUSY_GAP } else { IDLE_GAP }, self.may_move.notified()).await;
@@ -181,6 +184,16 @@ fn is_due(cluster: &Cluster) -> bool {
 }
 
 impl Farm {
+    /// Leaves out of a drain's deadline the time for which the leader itself keeps a cluster fenced.
+    fn excuse_doubts(&mut self, time: Duration) {
+        let kept = self.hosts.iter().filter(|(name, host)| host.record.draining && self.awaits_holders_on(name));
+        for name in Vec::from_iter(kept.map(|(name, _)| name.clone())) {
+            if let Some(host) = self.hosts.get_mut(&name) {
+                host.record.drain.count_time(time);
+            }
+        }
+    }
+
     fn is_unused(&self, host: &str) -> bool {
         self.clusters.on(host).next().is_none()
             && !self.stranded.values().any(|(record, _)| record.hosts.iter().any(|own| own == host))
@@ -276,6 +289,32 @@ mod tests {
             let farm = &mut *leader.farm();
             leader.drain_hosts(farm, Duration::ZERO);
             assert_eq!(names.map(|name| farm.hosts[name].record.drain.unmoved), [1, 1, 0]);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_deadline_stands_still_while_a_restored_farm_keeps_a_part_waiting_for_a_decision() {
+        let work = async |leader: &Arc<Leader>| {
+            let agent = FakeAgent::join(leader, HOST);
+            let id = add_callers(leader).await;
+            agent.report(id, PartState::Paused);
+            tokio::time::pause();
+            leader.farm().is_restored = true;
+            Hosts::of(leader).set_drain(HOST, DrainRequest { drain: true, deadline_ms: Some(5000) }).unwrap();
+            assert!(leader.await_holders(id, lockstep_api::moving::Placement(1)).now_or_never().is_none());
+            let mut draining = std::pin::pin!(leader.keep_draining());
+            let mut fails_in = async |seconds: usize| {
+                for _ in 0..seconds {
+                    tokio::time::advance(Duration::from_secs(1)).await;
+                    leader.may_move.notify_one();
+                    draining.as_mut().now_or_never();
+                }
+                leader.farm().clusters[&id].loss.is_some()
+            };
+            assert!(!fails_in(10).await);
+            leader.farm().hearing_time = Duration::MAX;
+            assert!(!fails_in(2).await && fails_in(5).await);
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
     }
