@@ -146,6 +146,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [copied-cookie-outlived-sign-out](copied-cookie-outlived-sign-out.md) | A copy of the cookie worked after Sign out | mended |
 | [copies-of-uploads-crowd-out-later-results](copies-of-uploads-crowd-out-later-results.md) | Copies of uploads took the room that later results needed | mended |
 | [copy-between-processes-fails-whole](copy-between-processes-fails-whole.md) | A copy between processes failed whole at a bad page | mended |
+| [copy-of-a-replay-stalls-above-memory-high](copy-of-a-replay-stalls-above-memory-high.md) | A copy of a replay stalled above `memory.high` | mended |
 | [core-changes-the-run](core-changes-the-run.md) | `core` changed the run | mended |
 | [core-that-does-not-fit-destroys-its-cluster](core-that-does-not-fit-destroys-its-cluster.md) | A core that did not fit destroyed its cluster | mended |
 | [cork-stalls-a-writer-with-a-small-buffer](cork-stalls-a-writer-with-a-small-buffer.md) | A corked writer with a small buffer stalls each time that it fills | mended |
@@ -185,6 +186,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | mended |
 | [cut-off-leader-with-a-local-agent-loses-every-other-host](cut-off-leader-with-a-local-agent-loses-every-other-host.md) | A leader that was cut off with an agent of its own lost every other host | mended |
 | [cut-off-leader-with-an-agent-in-a-container-loses-every-other-host](cut-off-leader-with-an-agent-in-a-container-loses-every-other-host.md) | A cut-off leader with an agent in a container loses every other host | mended |
+| [cut-that-widens-removes-a-living-owners-cluster](cut-that-widens-removes-a-living-owners-cluster.md) | A cut that widens or flaps removes a living owner's cluster | mended |
 | [dead-exec-caller-holds-cluster-for-ever](dead-exec-caller-holds-cluster-for-ever.md) | A dead caller with unread input held its cluster for ever | mended |
 | [dead-python-keeps-its-tied-batch-and-its-hold](dead-python-keeps-its-tied-batch-and-its-hold.md) | A dead Python kept its tied batch and its hold | mended |
 | [deadlock-on-a-shared-volume-hangs](deadlock-on-a-shared-volume-hangs.md) | A deadlock on a shared volume hung | mended |
@@ -556,6 +558,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [logs-until-hides-a-host-that-is-lost-meanwhile](logs-until-hides-a-host-that-is-lost-meanwhile.md) | `logs --until` hid a host that was lost as it began | mended |
 | [lone-controller-cut-off-loses-every-cluster](lone-controller-cut-off-loses-every-cluster.md) | A lone controller that was cut off for 10 s lost every caller's cluster | narrowed |
 | [lone-controller-of-one-host-cut-off-loses-started-clusters](lone-controller-of-one-host-cut-off-loses-started-clusters.md) | A lone controller that was cut off from its only host lost started clusters | mended |
+| [lone-dead-host-is-spared-for-another-networks-outage](lone-dead-host-is-spared-for-another-networks-outage.md) | A lone dead host is spared for another network's outage | mended |
 | [long-branch-name-cannot-be-replayed](long-branch-name-cannot-be-replayed.md) | A branch with a long name could not be replayed, shrunk or run alone | mended |
 | [long-exec-says-the-farm-is-away](long-exec-says-the-farm-is-away.md) | A long `exec` said that the farm could not be reached | mended |
 | [long-guest-fault-is-refused](long-guest-fault-is-refused.md) | A guest's valid fault of over 4,096 bytes was refused | mended |
@@ -583,8 +586,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [member-stays-over-its-memory-while-it-idles](member-stays-over-its-memory-while-it-idles.md) | A member stays over its memory while it idles | open |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
+| [memory-high-delays-only-the-first-growth](memory-high-delays-only-the-first-growth.md) | `memory.high` delayed only a process's first growth | mended |
 | [memory-high-delays-whoever-calls-next](memory-high-delays-whoever-calls-next.md) | `memory.high` delays whoever calls next | open |
 | [memory-high-stalls-a-process-that-takes-no-memory](memory-high-stalls-a-process-that-takes-no-memory.md) | A lowered `memory.high` stalled a process that took no memory | mended |
+| [memset-beside-a-waking-pool-outlives-memory-max](memset-beside-a-waking-pool-outlives-memory-max.md) | A `memset` beside a waking neighbour's pool outlived `memory.max` | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
 | [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
@@ -631,6 +636,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-store-that-took-work-after-a-move-serves-on](old-store-that-took-work-after-a-move-serves-on.md) | A moved farm's old store serves on once it has taken work | mended |
 | [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
 | [on-failure-count-outlasts-a-boot](on-failure-count-outlasts-a-boot.md) | The count of `on-failure:N` outlasted a boot | mended |
+| [once-restored-farm-fails-a-move-at-a-change-of-leader](once-restored-farm-fails-a-move-at-a-change-of-leader.md) | A farm that was once restored fails a move at a change of leader | mended |
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
 | [one-error-long-after-an-outage-is-a-crash-loop](one-error-long-after-an-outage-is-a-crash-loop.md) | One error long after an outage is a crash loop | open |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
@@ -674,7 +680,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
 | [own-exit-soon-after-a-term-is-excused](own-exit-soon-after-a-term-is-excused.md) | A command's own exit soon after a `TERM` is excused | open |
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
-| [owners-leases-stand-still-on-a-healthy-local-agent](owners-leases-stand-still-on-a-healthy-local-agent.md) | Owners' leases stand still on a healthy local agent | mended |
+| [owners-leases-stand-still-on-a-healthy-local-agent](owners-leases-stand-still-on-a-healthy-local-agent.md) | Owners' leases stand still on a healthy local agent | open |
 | [package-upgrade-leaves-controllers-down](package-upgrade-leaves-controllers-down.md) | Upgrading the package left the other controllers down | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [page-search-misses-text-in-a-long-line](page-search-misses-text-in-a-long-line.md) | The page's search missed text in a long line | mended |
@@ -907,6 +913,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [resume-until-gives-up-when-the-leader-restarts](resume-until-gives-up-when-the-leader-restarts.md) | `resume --until` gave up when the leader restarted | mended |
 | [resumed-listing-skips-files](resumed-listing-skips-files.md) | A listing that was resumed on a new descriptor skipped files | mended |
 | [retention-forgets-the-host-that-a-batch-waits-for](retention-forgets-the-host-that-a-batch-waits-for.md) | Retention forgot the host that a batch waited for | mended |
+| [retry-aims-only-the-mildest-branch](retry-aims-only-the-mildest-branch.md) | `retry` aimed only the mildest branch | mended |
 | [retry-and-why-give-up-on-a-member-that-starts-late](retry-and-why-give-up-on-a-member-that-starts-late.md) | `retry` and `why` gave up on a member that starts late | mended |
 | [retry-before-the-fork-skips-the-sweep](retry-before-the-fork-skips-the-sweep.md) | `retry` of a failure before the fork skips the sweep | open |
 | [retry-calls-a-shifted-draw-a-fix](retry-calls-a-shifted-draw-a-fix.md) | `retry` called a program fixed that only drew its numbers in another order | mended |
@@ -916,15 +923,16 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-fixed-before-the-restart](retry-fixed-before-the-restart.md) | `retry` said `fixed` though no run reached the restart | mended |
 | [retry-fixed-by-rewording-a-line](retry-fixed-by-rewording-a-line.md) | `retry` said `fixed` though no fault found its line | mended |
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
-| [retry-heals-what-a-search-never-does](retry-heals-what-a-search-never-does.md) | `retry` heals what a search never does | open |
+| [retry-heals-what-a-search-never-does](retry-heals-what-a-search-never-does.md) | `retry` healed what a search never does | mended |
+| [retry-ignores-a-new-failure-of-the-retried-branch](retry-ignores-a-new-failure-of-the-retried-branch.md) | `retry` ignored a new failure of the retried branch | mended |
 | [retry-judges-runs-with-half-the-faults](retry-judges-runs-with-half-the-faults.md) | `retry` counted the failure of a run that had only the first faults | mended |
 | [retry-makes-one-power-loss-a-rolling-restart](retry-makes-one-power-loss-a-rolling-restart.md) | `retry` made one power loss a rolling restart | mended |
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
-| [retry-never-undoes-a-trunks-later-fault](retry-never-undoes-a-trunks-later-fault.md) | `retry` never undid a trunk's later fault | mended |
+| [retry-never-undoes-a-trunks-later-fault](retry-never-undoes-a-trunks-later-fault.md) | `retry` never undoes a trunk's later fault | open |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
 | [retry-of-a-drawn-fault-skips-the-files-later-ones](retry-of-a-drawn-fault-skips-the-files-later-ones.md) | `retry` of a drawn fault skipped the file's later ones | mended |
-| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never healed | mended |
+| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never heals | open |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
 | [retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict](retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict.md) | A retry of an earlier release's failure with an idle disk fault has no verdict | open |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
@@ -941,6 +949,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
 | [retry-says-fixed-when-shrink-dropped-the-written-fault](retry-says-fixed-when-shrink-dropped-the-written-fault.md) | `retry` said `fixed` when `shrink` had dropped the file's own fault | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
+| [retry-tries-only-the-first-branches](retry-tries-only-the-first-branches.md) | `retry` tried only the first branches | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
 | [reuseport-sends-all-peers-to-one-socket](reuseport-sends-all-peers-to-one-socket.md) | `SO_REUSEPORT` sent all peers with one source port to one socket | mended |
 | [revocation-in-a-copied-store-revokes-the-real-farms-token](revocation-in-a-copied-store-revokes-the-real-farms-token.md) | A revocation in a copied store revokes the real farm's token | open |
@@ -1006,6 +1015,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-collect-destroys-only-good-copy](second-collect-destroys-only-good-copy.md) | A second `collect` destroyed the only good copy | mended |
 | [second-collect-of-a-search-counts-no-lost-members](second-collect-of-a-search-counts-no-lost-members.md) | A second `collect` of a search counted no lost members | mended |
 | [second-crash-gives-no-notice](second-crash-gives-no-notice.md) | A second `crash` did nothing, and did not say so | mended |
+| [second-drained-host-of-a-failed-spread-cluster-exits-0](second-drained-host-of-a-failed-spread-cluster-exits-0.md) | The second drained host of a failed spread cluster exits with 0 | mended |
 | [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | mended |
 | [second-restore-reuses-the-gap-and-drops-a-batch](second-restore-reuses-the-gap-and-drops-a-batch.md) | A second restore of one backup reused the first one's numbers | mended |
 | [second-start-has-an-old-peak-and-other-ids](second-start-has-an-old-peak-and-other-ids.md) | A service's second start had an old peak, and other ids after a hook | mended |
