@@ -594,6 +594,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
 | [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
 | [middle-exception-of-a-chain-is-dropped](middle-exception-of-a-chain-is-dropped.md) | The middle exception of a chain was dropped | mended |
+| [missing-folder-beneath-a-turned-link-is-mounted-in-two-places](missing-folder-beneath-a-turned-link-is-mounted-in-two-places.md) | A missing folder beneath a turned link is mounted in two places | open |
 | [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | mended |
@@ -937,6 +938,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict](retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict.md) | A retry of an earlier release's failure with an idle disk fault has no verdict | open |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
 | [retry-out-of-time-blames-the-old-programs](retry-out-of-time-blames-the-old-programs.md) | A retry that ran out of time blamed the old programs | mended |
+| [retry-out-of-time-still-blames-the-old-programs](retry-out-of-time-still-blames-the-old-programs.md) | A retry that runs out of time still blames the old programs | open |
 | [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` ran a trunk's faults without their branch | mended |
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
@@ -947,6 +949,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | mended |
 | [retry-says-fixed-though-a-later-written-fault-still-fails](retry-says-fixed-though-a-later-written-fault-still-fails.md) | `retry` said `fixed` though a later fault of the file still failed | mended |
 | [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
+| [retry-says-fixed-when-shrink-dropped-the-drawn-faults](retry-says-fixed-when-shrink-dropped-the-drawn-faults.md) | `retry` says `fixed` when `shrink` has dropped the drawn faults | open |
 | [retry-says-fixed-when-shrink-dropped-the-written-fault](retry-says-fixed-when-shrink-dropped-the-written-fault.md) | `retry` said `fixed` when `shrink` had dropped the file's own fault | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-tries-only-the-first-branches](retry-tries-only-the-first-branches.md) | `retry` tried only the first branches | mended |
@@ -1186,6 +1189,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
 | [teams-tokens-get-small-wrong-answers](teams-tokens-get-small-wrong-answers.md) | Teams' tokens got three small wrong answers | mended |
 | [tear-down-checks-a-cluster-that-the-plugin-has-healed](tear-down-checks-a-cluster-that-the-plugin-has-healed.md) | A `tearDown` checked a cluster that the plugin had healed | mended |
+| [tear-downs-report-hides-a-crash](tear-downs-report-hides-a-crash.md) | A report that a `tearDown` gets hides a crash | open |
 | [teardown-inside-a-hold-is-judged-despite-remove](teardown-inside-a-hold-is-judged-despite-remove.md) | A teardown inside a hold is judged despite remove() | open |
 | [template-beside-a-verdict-service-never-runs](template-beside-a-verdict-service-never-runs.md) | A template beside a verdict service never ran | mended |
 | [template-one-folder-too-deep-passes](template-one-folder-too-deep-passes.md) | A template that lay one folder too deep passed | mended |
