@@ -255,3 +255,26 @@ The reader was another model, which did not write it. It built and ran nothing.
 | commit | test | ruling |
 |---|---|---|
 | 43c46d0a | `a_failed_cluster_serves_the_warps_that_only_a_later_survivor_had` | Only the wait for a lag changes. By the message, it read the leading host's log first, and the other had often caught up by its own reading, so 7 crowded runs of 70 never saw a lag. With both agents stopped for the readings, 132 of 132 did. The comparison, the kill, exit code 3 and the last assertion are the same. The wait now accepts a lag too short to outlast a reading, and, as before, nothing ensures that the lag lasts until the kill. **Stands, as strict in what it asserts, with a set-up that is easier to meet.** |
+
+## From afb18b62 to 872cb2d0
+
+The reader was another model, which wrote none of these. It built and ran nothing.
+
+| commit | looser | ruling |
+|---|---|---|
+| 948c9843 | four tests of `retry` in `findings.rs` | Each gains a fixed date, and asserts the same. By its author, bash's `SECONDS` follows the date's fraction of a second, so a fault shrunk to the edge failed only some old runs: 3 of 26 crowded runs failed, and 0 of 30 after. Only one of the four uses `SECONDS`, and two read no clock. **Stands, slightly looser:** they try one date. |
+| c91d067f | `test_a_forked_workers_cluster_is_judged_without_a_block` | New in 214ac94f, and dropped with the fix that 96d5df08 undoes for three regressions. That commit tests two of those, and gives the open bug a script. **Stands, looser by that bug.** |
+| e03a0cee | `in_a_cut_a_lease_runs_only_if_its_owner_and_its_host_are_heard_in_that_cut` | New in f70895ea. Its rule removed a living owner's clusters, and 1ed9b851 undoes it. The open script is back unchanged, and 3a1d9ece tests the old rule. **Stands, looser by that bug.** |
+| bbc6f487 | `a_failure_before_the_fork_is_that_of_each_branch` | New in 5b08cdc3. It is renamed and no longer requires `Fixed`, since f1b2bf0f undoes that fix for its false `fixed`s. Two open scripts are back unchanged. They hold two of its four cases, but not the late undoing or the moved fault. **Stands, looser by those bugs.** |
+
+| commit | the rest |
+|---|---|
+| 7f84b620 | `net_tcp.c` draws its port for both families, and makes the same binds. **As strict.** |
+| a2b51b7d | The second read of a terminal waits for the master's close, which it raced on Linux. Both results are still exact. **As strict.** |
+| 2afe29cc | `openat2` is tried again on `EAGAIN`, as Linux documents. The guest gets that leave too, but its path lookup has no such error. **As strict.** |
+| 99aedbe1 | A C program moves unchanged into a constant. No other line of `compose/ledger.rs` is lost. **As strict.** |
+| f70895ea, 841d53dc, db983d0f, 214ac94f | Mixed. The lines lost in `farm/tests.rs`, `containers.rs`, `test_failures.py` and two test modules are imports and two visibilities. **As strict.** |
+| 50b0e948, eed5edd3 | Mixed. `cgroup_memory.c` and a table of histories gain cases. **Stricter.** |
+| f70895ea | Mixed. Two scripts of mended bugs, which needed luck, become unit tests. **As strict** in the rules, but neither test has a real cut, the routing table or a second try of `start`. |
+| 5b08cdc3, d44d0d1d, 3f079035 | Mixed. They delete six scripts of mended bugs, and each has a test of its case. Those of `retry` are simulated, and require both answers. A seventh is narrowed to a far link, and its old case has a test. **As strict.** |
+| f1b2bf0f | Mixed. It deletes `retry-heals-what-a-search-never-does.sh` with the code that caused that bug. Its successor requires `StillFails` under a standing fault. **As strict,** but that no test starts from a search's finding. |
