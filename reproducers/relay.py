@@ -2,6 +2,7 @@
 
 import re
 import socket
+import subprocess
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -42,3 +43,31 @@ class Relay:
                 sink.sendall(data)
         with suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
+
+
+def cut_as_a_part_arrives(old_way: Relay, new_way: Relay) -> threading.Event:
+    """The leader hears of the next move's arrival only once the old host is cut off. The event is set then."""
+    is_fetching, has_arrived = threading.Event(), threading.Event()
+
+    def watch(data: bytes) -> None:
+        if FETCHES_A_PART.match(data):
+            is_fetching.set()
+        elif AWAITS_A_DECISION.match(data) and not has_arrived.is_set():
+            old_way.is_cut = True
+            has_arrived.set()
+        elif is_fetching.is_set():
+            has_arrived.wait(2)
+
+    new_way.watch = watch
+    return has_arrived
+
+
+def kill_at(request: re.Pattern[bytes], way: Relay, leader: subprocess.Popen[bytes]) -> None:
+    """The leader dies before the next such request reaches it."""
+
+    def watch(data: bytes) -> None:
+        if request.match(data):
+            leader.kill()
+            leader.wait()
+
+    way.watch = watch

@@ -24,12 +24,7 @@ def steps(farm):
     until(lambda: not glob.glob("a/work/clusters/*"), 300, "the old part's removal")
 
     # The leader dies once the part has arrived on `a` again, and before that hears the decision.
-    def watch(data):
-        if AWAITS_A_DECISION.match(data):
-            leader.kill()
-            leader.wait()
-
-    way.watch = watch
+    kill_at(AWAITS_A_DECISION, way, leader)
     drain = farm.spawn("drain", "b")
     until(lambda: leader.returncode is not None, 300, "the move back")
     drain.kill()

@@ -18,23 +18,11 @@ def steps(farm):
     until(lambda: farm.get("hosts?up=2"), 300, "the other host")
     farm.must("backup", "--data", "controller", "bk")
 
-    # The leader hears that the part has arrived only once its old host is cut off.
-    is_fetching, has_arrived = threading.Event(), threading.Event()
-
-    def watch(data):
-        if FETCHES_A_PART.match(data):
-            is_fetching.set()
-        elif AWAITS_A_DECISION.match(data) and not has_arrived.is_set():
-            old_way.is_cut = True
-            has_arrived.set()
-        elif is_fetching.is_set():
-            has_arrived.wait(2)
-
     def status_on(host):
         status = farm.get(f"clusters/{cluster}")
         return status and status.get("members", {}).get("m", {}).get("host") == host and status
 
-    new_way.watch = watch
+    has_arrived = cut_as_a_part_arrives(old_way, new_way)
     farm.spawn("drain", "a")
     has_moved = has_arrived.wait(20) and until(lambda: status_on("b"), 10)
     if not has_moved or farm.command("resume", cluster, "--until", "50s").returncode:

@@ -1,0 +1,46 @@
+#!/bin/bash
+# Known issue: In a farm that has ever been restored, a change of leader during a move makes `lockstep hold` lose its hold and stop its command.
+# Needs luck: it rests on real time, since a hold is renewed by the host's clock.
+# CONTROL=1 leaves the restore out.
+PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
+from nodes import *
+from relay import *
+
+def steps(farm):
+    def lead():
+        return farm.spawn("controller", "--listen", farm.address, "--data", "controller")
+
+    def join(name, hosts):
+        farm.spawn("agent", "--name", name, "--listen", "127.0.0.1:0", "--data", name, "--server", way.url)
+        until(lambda: farm.get(f"hosts?up={hosts}"), 300, name)
+
+    way, leader = Relay(farm.address), lead()
+    join("a", 1)
+    if not CONTROL:
+        farm.must("backup", "--data", "controller", "bk")
+        leader.kill()
+        leader.wait()
+        farm.must("restore", "--data", "controller", "bk")
+        leader = lead()
+        until(lambda: farm.get("hosts?up=1"), 300, "the farm")
+    open("e.toml", "w").write('[[member]]\nname = "m"\ncommand = ["sleep", "1000"]\n')
+    cluster = farm.must("start", "e.toml", "--until", "1s")
+    join("b", 2)
+
+    line = [BINARY, "hold", cluster, "--", "sh", "-c", "echo; cat"]
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    farm.started.append(hold := subprocess.Popen(line, env=farm.env, text=True, **pipes))
+    hold.stdout.readline()
+    farm.must("resume", cluster)
+
+    kill_at(FETCHES_A_PART, way, leader)
+    farm.spawn("drain", "a")
+    if not until(lambda: leader.returncode is not None, 30):
+        done(0, "the move did not begin in time")
+    lead()
+    until(lambda: hold.poll() is not None, 15)
+    said = hold.communicate()[1]
+    done(int("renewed" in said), f"hold exits {hold.returncode}: {said.strip()}")
+
+run(steps)
+PY
