@@ -638,6 +638,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
 | [on-failure-count-outlasts-a-boot](on-failure-count-outlasts-a-boot.md) | The count of `on-failure:N` outlasted a boot | mended |
 | [once-restored-farm-fails-a-move-at-a-change-of-leader](once-restored-farm-fails-a-move-at-a-change-of-leader.md) | A farm that was once restored fails a move at a change of leader | mended |
+| [once-restored-farm-loses-a-hold-at-a-change-of-leader](once-restored-farm-loses-a-hold-at-a-change-of-leader.md) | A farm that was once restored loses a hold at a change of leader | open |
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
 | [one-error-long-after-an-outage-is-a-crash-loop](one-error-long-after-an-outage-is-a-crash-loop.md) | One error long after an outage is a crash loop | open |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
@@ -888,6 +889,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
 | [restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass](restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass.md) | A restore kept the old places of a spread cluster | mended |
 | [restore-mends-only-some-of-several-swapped-clusters](restore-mends-only-some-of-several-swapped-clusters.md) | A restore mended only some of several swapped clusters | mended |
+| [restore-of-a-backup-taken-in-a-drain-rolls-a-cluster-back](restore-of-a-backup-taken-in-a-drain-rolls-a-cluster-back.md) | A restore of a backup that was taken in a drain rolls a cluster back | open |
 | [restore-of-a-copy-from-mid-restore-exits-0-and-is-refused](restore-of-a-copy-from-mid-restore-exits-0-and-is-refused.md) | A restore of a copy from within another exited with 0, and was refused | mended |
 | [restore-of-a-lost-store-rolls-a-moved-cluster-back](restore-of-a-lost-store-rolls-a-moved-cluster-back.md) | A restore of a lost store rolls a moved cluster back | mended |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
@@ -1165,6 +1167,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stopping-controller-prints-a-panic](stopping-controller-prints-a-panic.md) | A controller that was told to stop could print a panic | mended |
 | [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading left a kept trunk stale | mended |
 | [store-lost-during-a-second-move-fails-the-cluster](store-lost-during-a-second-move-fails-the-cluster.md) | A store that is lost during a second move fails the cluster | mended |
+| [store-lost-during-a-second-moves-transfer-loses-the-cluster](store-lost-during-a-second-moves-transfer-loses-the-cluster.md) | A store that is lost during a second move's transfer loses the cluster | open |
 | [store-that-loses-its-last-second-is-served](store-that-loses-its-last-second-is-served.md) | A store that lost its last second was served | mended |
 | [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
 | [stores-beside-generated-code-are-charged-for-hidden-faults](stores-beside-generated-code-are-charged-for-hidden-faults.md) | A program that wrote and ran generated code by turns read 40 times too long | mended |
