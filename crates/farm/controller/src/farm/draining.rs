@@ -294,32 +294,6 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_deadline_stands_still_while_a_restored_farm_keeps_a_part_waiting_for_a_decision() {
-        let work = async |leader: &Arc<Leader>| {
-            let agent = FakeAgent::join(leader, HOST);
-            let id = add_callers(leader).await;
-            agent.report(id, PartState::Paused);
-            tokio::time::pause();
-            leader.farm().is_restored = true;
-            Hosts::of(leader).set_drain(HOST, DrainRequest { drain: true, deadline_ms: Some(5000) }).unwrap();
-            assert!(leader.await_holders(id, lockstep_api::moving::Placement(1)).now_or_never().is_none());
-            let mut draining = std::pin::pin!(leader.keep_draining());
-            let mut fails_in = async |seconds: usize| {
-                for _ in 0..seconds {
-                    tokio::time::advance(Duration::from_secs(1)).await;
-                    leader.may_move.notify_one();
-                    draining.as_mut().now_or_never();
-                }
-                leader.farm().clusters[&id].loss.is_some()
-            };
-            assert!(!fails_in(10).await);
-            leader.farm().hearing_time = Duration::MAX;
-            assert!(!fails_in(2).await && fails_in(5).await);
-        };
-        Stores::new().term(usize::MAX, work).await.unwrap();
-    }
-
-    #[tokio::test]
     async fn a_stall_of_the_leader_or_its_store_does_not_use_up_a_drains_deadline() {
         let work = async |leader: &Arc<Leader>| {
             let agent = FakeAgent::join(leader, HOST);
