@@ -32,9 +32,6 @@ impl Leader {
                 let farm = &mut *self.farm();
                 let began = std::mem::replace(&mut last_turn, Instant::now());
                 let has_stalled = farm.lease_tick_began.map_or(began, |tick| tick.min(began)).elapsed() > SILENCE;
-                if !has_stalled {
-                    farm.excuse_doubts(last_turn - began);
-                }
                 self.drain_hosts(farm, if has_stalled { last_turn - began } else { Duration::ZERO })
             };
             let _ = tokio::time::timeout(if is_busy { BUSY_GAP } else { IDLE_GAP }, self.may_move.notified()).await;
@@ -184,16 +181,6 @@ fn is_due(cluster: &Cluster) -> bool {
 }
 
 impl Farm {
-    /// Leaves out of a drain's deadline the time for which the leader itself keeps a cluster fenced.
-    fn excuse_doubts(&mut self, time: Duration) {
-        let kept = self.hosts.iter().filter(|(name, host)| host.record.draining && self.awaits_holders_on(name));
-        for name in Vec::from_iter(kept.map(|(name, _)| name.clone())) {
-            if let Some(host) = self.hosts.get_mut(&name) {
-                host.record.drain.count_time(time);
-            }
-        }
-    }
-
     fn is_unused(&self, host: &str) -> bool {
         self.clusters.on(host).next().is_none()
             && !self.stranded.values().any(|(record, _)| record.hosts.iter().any(|own| own == host))

@@ -24,11 +24,6 @@ impl Farm {
         self.is_restored && self.hearing_time < LEASE && self.clusters.get(&id).is_some_and(is_sought)
     }
 
-    /// Whether one of a host's clusters cannot move yet, since it is fenced until agents have had their lease.
-    pub(in crate::farm) fn awaits_holders_on(&self, host: &str) -> bool {
-        self.clusters.on(host).any(|(id, cluster)| cluster.moves.was_doubted && self.may_turn_up(id))
-    }
-
     pub(in crate::farm) fn may_have_moved(&self, id: ClusterId) -> bool {
         self.may_turn_up(id) && self.clusters[&id].inherited
     }
@@ -48,7 +43,6 @@ impl Leader {
     pub(in crate::farm) async fn await_holders(&self, id: ClusterId, attempt: Placement) {
         let is_in_doubt = |farm: &Farm| farm.may_turn_up(id) && farm.clusters[&id].moves.placement != attempt;
         while is_in_doubt(&self.farm()) {
-            self.farm().clusters.modify(id, |cluster| cluster.moves.was_doubted = true);
             tokio::time::sleep(DOUBT_GAP).await;
         }
     }

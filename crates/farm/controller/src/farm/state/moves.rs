@@ -35,8 +35,6 @@ pub struct Moves {
     pub failures: u32,
     /// Its last setback is unlikely to pass soon.
     pub is_stuck: bool,
-    /// A restored farm has kept one of its parts waiting for a try's decision.
-    pub was_doubted: bool,
 }
 
 /// Keeps calls from a cluster's parts while it moves, so that each reaches the host that has it afterwards, in order.
