@@ -336,6 +336,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [folded-mappings-spoil-replay](folded-mappings-spoil-replay.md) | A loop among folded mappings did not replay | mended |
 | [folder-has-two-identities-after-undone-rename](folder-has-two-identities-after-undone-rename.md) | A folder had two identities after a power loss undid its rename | mended |
 | [folder-of-a-batchs-name-hides-its-failures](folder-of-a-batchs-name-hides-its-failures.md) | A folder of a batch's name hid the batch's failures | mended |
+| [follow-gives-up-on-a-spared-host](follow-gives-up-on-a-spared-host.md) | `logs --follow` gives up on a spared host | open |
 | [follow-stalls-the-episode](follow-stalls-the-episode.md) | `follow` of 10,000 files, or over looping links, stalled the episode | mended |
 | [follow-until-drops-lines-of-spread-cluster](follow-until-drops-lines-of-spread-cluster.md) | `logs --follow --until` dropped lines of a spread cluster | mended |
 | [followed-log-ends-when-the-leader-dies](followed-log-ends-when-the-leader-dies.md) | `logs --follow` ended when the leader died | mended |
@@ -928,6 +929,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
 | [retry-heals-what-a-search-never-does](retry-heals-what-a-search-never-does.md) | `retry` healed what a search never does | mended |
 | [retry-ignores-a-new-failure-of-the-retried-branch](retry-ignores-a-new-failure-of-the-retried-branch.md) | `retry` ignored a new failure of the retried branch | mended |
+| [retry-ignores-a-new-failure-that-only-the-branch-brings](retry-ignores-a-new-failure-that-only-the-branch-brings.md) | `retry` ignores a new failure that only the branch's faults bring | open |
 | [retry-judges-runs-with-half-the-faults](retry-judges-runs-with-half-the-faults.md) | `retry` counted the failure of a run that had only the first faults | mended |
 | [retry-makes-one-power-loss-a-rolling-restart](retry-makes-one-power-loss-a-rolling-restart.md) | `retry` made one power loss a rolling restart | mended |
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
@@ -1318,6 +1320,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wrapped-exceptions-are-one-cause](wrapped-exceptions-are-one-cause.md) | Wrapped exceptions were one cause | mended |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
 | [write-back-keeps-stores-past-the-end](write-back-keeps-stores-past-the-end.md) | Stores past a file's end outlasted a write-back | mended |
+| [write-to-tmpfs-beside-a-pool-kills-the-parent-too](write-to-tmpfs-beside-a-pool-kills-the-parent-too.md) | A `write` to a tmpfs past `memory.max` kills the writer's parent too | open |
 | [wrong-date-changes-the-wait-for-a-host](wrong-date-changes-the-wait-for-a-host.md) | A controller's date changed the wait for a lost host | mended |
 | [wrong-date-makes-a-restored-backup-an-old-copy](wrong-date-makes-a-restored-backup-an-old-copy.md) | A wrong date made a restored backup an old copy | mended |
 | [young-append-survives-a-power-loss](young-append-survives-a-power-loss.md) | Some seeds keep an unflushed append that is 12 s old (not changed) | mended |
