@@ -709,6 +709,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [placement-ignores-the-agents-own-memory](placement-ignores-the-agents-own-memory.md) | Placement left out what the agent itself keeps for a cluster | mended |
 | [planned-cut-of-an-unused-port-passes](planned-cut-of-an-unused-port-passes.md) | A planned cut of an unused port passed | mended |
 | [plugin-drops-what-tear-down-returns](plugin-drops-what-tear-down-returns.md) | The plugin dropped what a `tearDown` returned | mended |
+| [plugin-keeps-a-test-case-alive](plugin-keeps-a-test-case-alive.md) | The plugin keeps a `TestCase` alive after its test | mended |
 | [podman-login-is-not-found](podman-login-is-not-found.md) | Podman's login was not found | mended |
 | [pods-example-fails-by-chance](pods-example-fails-by-chance.md) | The example of pods failed by chance, in two ways | mended |
 | [pods-false-assertion-passes](pods-false-assertion-passes.md) | A pod's false assertion passed | mended |

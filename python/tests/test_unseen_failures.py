@@ -590,3 +590,15 @@ def test_a_tear_down_runs_as_written_on_the_cluster_that_the_body_left(pytester:
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=2, passed=1)
     result.stdout.fnmatch_lines(["E*a write was lost", "*did not pass: m exited with 1*", *["FAILED *::test_bad*"] * 2])
+
+
+def test_the_plugin_keeps_no_test_case_alive(pytester: pytest.Pytester) -> None:
+    pytester.makepyfile("""
+        import gc, unittest, weakref
+        gc.disable()
+        ended = weakref.WeakSet()
+        class TestIt(unittest.TestCase):
+            def test_one(self): ended.add(self)
+            def test_two(self): assert not ended
+    """)
+    pytester.runpytest_subprocess().assert_outcomes(passed=2)

@@ -256,6 +256,9 @@ def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
         raise
     finally:
         watches.is_listening = False
+        if isinstance(case, unittest.TestCase):
+            # The wrapper refers to its case, which would outlive the test.
+            vars(case).pop("_callTearDown", None)
     try:
         if watches.all:
             _judge_all(item, is_final=False)
