@@ -278,3 +278,13 @@ The reader was another model, which wrote none of these. It built and ran nothin
 | f70895ea | Mixed. Two scripts of mended bugs, which needed luck, become unit tests. **As strict** in the rules, but neither test has a real cut, the routing table or a second try of `start`. |
 | 5b08cdc3, d44d0d1d, 3f079035 | Mixed. They delete six scripts of mended bugs, and each has a test of its case. Those of `retry` are simulated, and require both answers. A seventh is narrowed to a far link, and its old case has a test. **As strict.** |
 | f1b2bf0f | Mixed. It deletes `retry-heals-what-a-search-never-does.sh` with the code that caused that bug. Its successor requires `StillFails` under a standing fault. **As strict,** but that no test starts from a search's finding. |
+
+## From e5d17720 to 5bd988c4
+
+The reader was another model, which wrote none of these. It built and ran nothing.
+
+| commit | test | ruling |
+|---|---|---|
+| e5d17720 | `a_deadline_stands_still_while_a_restored_farm_keeps_a_part_waiting_for_a_decision` | New in 7b248800, and dropped with that fix, which ea168b83 undoes. By the bug's journal entry, the fix cost a stopping agent's other clusters, and failed clusters' output. The controller and its tests are exactly as before 7b248800. The README lists the bug, and it has a new open script, which needs luck and so may also pass. No test holds the two regressions. **Stands, looser by that bug.** |
+
+No other commit there changes or removes a line of a test or a reproducer. ea168b83 and 4d5b518e only add scripts, and 5bd988c4 adds a test.
