@@ -135,6 +135,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Checking a farm whose only state is its object store](checking-one-truth.md)
 - [An operator's test of the new store, and a second opinion on its tests](testing-one-truth.md)
 - [Checking teams and moves, a failure in CI, and second opinions](checking-teams-and-moves.md)
+- [Finding the tests that fail by chance](tests-that-fail-by-chance.md)
 - [Teams' tokens, and what belongs to a team](teams.md)
 - [A plan that is kept up to date step by step](placing-step-by-step.md)
 - [A leader's cost for each verdict, and leases of blocks](a-leaders-cost-for-each-verdict.md)
