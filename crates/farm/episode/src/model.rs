@@ -9,7 +9,7 @@ use std::{
 };
 
 /// The value of [`Episode::version`] that this build writes. Earlier ones are upgraded as they are read.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 /// A member's `PATH`, unless its image or its `env` sets one.
 pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";

@@ -64,10 +64,17 @@ impl Episode {
         if version == 2 {
             self.upgrade_from_version_2();
         }
-        if (2..FORMAT_VERSION).contains(&version) {
+        if (2..=3).contains(&version) {
             self.upgrade_from_version_3();
-            (self.version, self.upgraded_from) = (FORMAT_VERSION, Some(version));
         }
+        if (2..FORMAT_VERSION).contains(&version) {
+            (self.version, self.upgraded_from) = (FORMAT_VERSION, self.upgraded_from.or(Some(version)));
+        }
+    }
+
+    /// Whether it was first stored in a format before this one, and so keeps what it meant there.
+    pub fn predates(&self, version: u32) -> bool {
+        self.upgraded_from.is_some_and(|first| first < version)
     }
 
     /// A driver that was written for version 2 expects each partition to end the one before it.

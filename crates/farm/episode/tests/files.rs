@@ -349,3 +349,17 @@ fn a_written_branch_of_version_3_is_not_taken_for_a_drawn_one() {
     let alone: Episode = serde_json::from_str(&serde_json::to_string(&old).unwrap()).unwrap();
     assert_eq!(alone.branches, stored.branches[4..5]);
 }
+
+#[test]
+fn an_episode_of_format_4_is_unchanged_and_remembers_its_first_format() {
+    let today = read(
+        "duration = '10m'\n[[member]]\nname = 'm'\ncount = 3\ncommand = ['true']\n[[sweep]]\ncount = 9\nactions = ['kill']",
+    );
+    let today = today.unwrap();
+    for (upgraded_from, first) in [(None, 4), (Some(3), 3)] {
+        let old = serde_json::to_string(&Episode { version: 4, upgraded_from, ..today.clone() }).unwrap();
+        let stored: Episode = serde_json::from_str(&old).unwrap();
+        assert_eq!(stored, Episode { upgraded_from: Some(first), ..today.clone() });
+        assert!(stored.predates(first + 1) && !stored.predates(first));
+    }
+}

@@ -123,6 +123,6 @@ impl World {
     }
 
     fn waiver_of_format(&self) -> Option<Waiver> {
-        self.plan.episode.upgraded_from.map(|_| Waiver::EarlierFormat)
+        self.plan.episode.predates(4).then_some(Waiver::EarlierFormat)
     }
 }

@@ -13,7 +13,7 @@ impl World {
         let is_off = matches!(life.machine(), Machine::Off { .. });
         (is_off || matches!(life.command(), Command::Exited { .. } | Command::Killed { .. }))
             && episode.members[usize::from(member)].service.is_some()
-            && episode.upgraded_from.is_none()
+            && !episode.predates(4)
     }
 
     pub(super) fn other_services(&self, member: u16) -> Vec<u16> {

@@ -115,7 +115,7 @@ impl World {
     /// Whether a run goes on after its checks have passed. One that cannot pass does not, lest a late start count.
     pub(in super::super) fn awaits_recovery(&self) -> bool {
         self.first_unrecovered().is_some()
-            && self.plan.episode.upgraded_from.is_none()
+            && !self.plan.episode.predates(4)
             && (self.services.is_past_verdict || !self.is_owed_a_start())
     }
 
