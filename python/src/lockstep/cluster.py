@@ -418,9 +418,15 @@ class Cluster:
         """Makes the member's CPU this many times slower than usual."""
         return self._table("throttle", member=member, by=by, optional=optional)
 
-    def signal(self, member: str, process: str, signal: str, *, optional: bool = False) -> float:
-        """Sends a signal such as ``"KILL"`` to the member's processes of this name, and raises if it has none."""
-        return self._table("signal", member=member, process=process, signal=signal, optional=optional)
+    def signal(
+        self, member: str, process: str, signal: str, *, expected: bool = False, optional: bool = False
+    ) -> float:
+        """Sends a signal such as ``"KILL"`` to the member's processes of this name, and raises if it has none.
+
+        Only an ``expected`` one may reach a verdict member or a test command.
+        """
+        table = f"signal = {{ {_keys(member=member, process=process, signal=signal)} }}"
+        return self.fault(f"{table}, expected = true" if expected else table, optional=optional)
 
     def _table(self, action: str, *, optional: bool, **settings: object) -> float:
         return self.fault(f"{action} = {{ {_keys(**settings)} }}", optional=optional)

@@ -46,13 +46,14 @@ pub const EXAMPLES: &str = "Examples:
   lockstep fault ID clock etcd0 behind=10m drift=0.01
   lockstep fault ID throttle etcd0 by=10
   lockstep fault ID signal node0 kubelet KILL
+  lockstep fault ID signal driver writer KILL expected=true
   lockstep fault ID 'kill = \"etcd0\"'";
 
 /// Rewrites words as a one-line fault. It checks nothing: the farm's parser explains what is wrong with the result.
 pub fn to_line(arguments: &[String]) -> String {
     let typed = arguments.join(" ");
     let layered =
-        Regex::new(r"^(.*?)[,\s]+((?:add|remove|replace|optional)\s*=\s*true(?:,\s*optional\s*=\s*true)?)\s*$")
+        Regex::new(r"^(.*?)[,\s]+((?:add|remove|replace|optional|expected)\s*=\s*true(?:[,\s]+(?:optional|expected)\s*=\s*true)?)\s*$")
             .expect("it is valid");
     let Some((_, [fault, key])) = layered.captures(&typed).map(|found| found.extract()) else {
         return action_to_line(arguments);
@@ -61,6 +62,7 @@ pub fn to_line(arguments: &[String]) -> String {
         let room = fault.len().checked_sub(std::mem::replace(start, *start + argument.len() + 1))?;
         Some(argument[..room.min(argument.len())].to_owned())
     });
+    let key = Regex::new(r"true[,\s]+").expect("it is valid").replace(key, "true, ");
     format!("{}, {key}", action_to_line(&before_key.collect_vec()).trim_end_matches([',', ' ']))
 }
 
@@ -208,6 +210,14 @@ mod tests {
             ("clock a 30s", "clock = { member = 'a', ahead = '30s' }"),
             ("throttle member=a by=10", "throttle = { member = 'a', by = 10 }"),
             ("signal a kube-proxy STOP", "signal = { member = 'a', process = 'kube-proxy', signal = 'STOP' }"),
+            (
+                "signal a x HUP expected=true",
+                "signal = { member = 'a', process = 'x', signal = 'HUP' }, expected = true",
+            ),
+            (
+                "signal a x HUP optional=true expected=true",
+                "signal = { member = 'a', process = 'x', signal = 'HUP' }, expected = true",
+            ),
             ("signal a signal=9 process=x", "signal = { member = 'a', process = 'x', signal = 'KILL' }"),
             ("clock a behind=1m drift=-0.5", "clock = { member = 'a', behind = '1m', drift = -0.5 }"),
             ("disk a stall read=1s fail_reads=1", "disk = { member = 'a', stall = true, read = '1s', fail_reads = 1 }"),

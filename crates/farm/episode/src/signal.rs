@@ -22,6 +22,11 @@ impl Signal {
     pub const CONT: Self = Self(18);
     pub const STOP: Self = Self(19);
 
+    /// It is `STOP` or `CONT`, which end nothing.
+    pub fn only_pauses(self) -> bool {
+        [Self::STOP, Self::CONT].contains(&self)
+    }
+
     /// Its number on Linux.
     pub fn number(self) -> u8 {
         self.0

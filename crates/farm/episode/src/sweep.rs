@@ -41,6 +41,9 @@ pub struct Sweep {
     /// The most delay that a link or a disk gains.
     pub delay_ns: u64,
     pub lose_unsynced: Option<bool>,
+    /// That of its signals.
+    #[serde(default)]
+    pub expected: bool,
     /// Patterns of known failures' messages. A search counts those, and neither shrinks them nor fails for them.
     #[serde(default)]
     pub mute: Vec<String>,
@@ -264,6 +267,7 @@ impl Sweep {
             lasting_ns: [SECOND_NS, 30 * SECOND_NS],
             delay_ns: 500 * MILLISECOND_NS,
             lose_unsynced: None,
+            expected: false,
             mute: Vec::new(),
             processes: Vec::new(),
             ports: Vec::new(),
@@ -355,8 +359,12 @@ impl Sweep {
             return refuse("ports", "a port cannot be 0", "draw `partition` to cut every port");
         }
         for process in &self.processes {
-            let action =
-                Action::Signal(Signalling { member: self.members[0], process: process.clone(), signal: Signal::KILL });
+            let action = Action::Signal(Signalling {
+                member: self.members[0],
+                process: process.clone(),
+                signal: Signal::KILL,
+                expected: false,
+            });
             action.validate(episode.members.len()).or_else(|why| refuse("processes", &why.message, &why.help))?;
         }
         for path in &self.paths {

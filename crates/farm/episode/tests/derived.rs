@@ -62,7 +62,8 @@ fn action() -> impl Strategy<Value = Action> {
         (member(), "[a{}\"']{1,4}").prop_map(|(member, process)| Action::Signal(Signalling {
             member,
             process,
-            signal: Signal::STOP
+            signal: Signal::STOP,
+            expected: false
         })),
     ]
 }

@@ -48,7 +48,7 @@ pub enum ToGuest<'a> {
     /// Kills every process, and says nothing of the command's end. Once they are gone, it may be started again.
     Crash { relaunch: bool },
     /// Signals each process of this name, and answers with [`FromGuest::Found`].
-    Signal { process: &'a str, signal: u8 },
+    Signal { process: &'a str, signal: u8, is_expected: bool },
     /// As [`Date::changed`].
     ChangeDate { step_ns: i64, drift: Option<i64> },
     /// Whether the member stands still, with no timers and no packets.
@@ -228,6 +228,10 @@ pub enum FromGuest<'a> {
     /// Whether a fault found a process or a file to act on, and if not, why.
     /// Of a power loss, a wipe, or a corruption that has already found a file: what it had to spare.
     Found(Result<(), &'a str>),
+    /// A fault's signal that is not expected has reached a process of this test command.
+    ReachedTest {
+        id: u32,
+    },
     /// The first request of its kind since a [`ToGuest::DiskFault`]. On a shared volume, the fault does not act on it.
     DiskUsed {
         at_ns: u64,

@@ -146,10 +146,6 @@ pub const CUT_TAIL_BYTES: usize = 16;
 pub enum Doubt {
     /// A file of assertions can be stored to through a mapping.
     MappedAssertions,
-    /// A command went on after a fault's signal, and later ended with this, which is that signal's code.
-    Exit(u8),
-    /// The member's command exited with 0 after a fault's signal had asked for that.
-    Success,
     /// A freeze holds the member's command in its skew, and it has never run.
     Unbegun,
     /// A program could not make a folder that a `wipe` has spared, and has yet to show that it does not care.

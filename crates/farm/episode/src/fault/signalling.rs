@@ -2,7 +2,7 @@
 
 use super::{Action, Kind, Target};
 use crate::{
-    Invalid, Signal, SweepAction,
+    Episode, Invalid, Signal, SweepAction,
     file::{At, Keys, Names, Problem, Word},
     sweep::Draw,
     validate::require,
@@ -18,6 +18,9 @@ pub struct Signalling {
     pub member: u16,
     pub process: String,
     pub signal: Signal,
+    /// It may reach a verdict member or a test command, and a command may take 90 s to end for it.
+    #[serde(default)]
+    pub expected: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -31,18 +34,48 @@ pub struct SignalTable {
 }
 
 impl SignalTable {
-    pub fn read(&self, names: &Names) -> Result<Vec<Action>, Problem> {
+    pub fn read(&self, names: &Names, expected: bool) -> Result<Vec<Action>, Problem> {
         let Self { member, process, signal } = self;
         let unknown = |why| Problem::new(Some(signal.span()), why, "use a name such as KILL, TERM, HUP, STOP or CONT");
-        let signal = signal.0.parse().map_err(unknown)?;
-        names.each(member, |member| Action::Signal(Signalling { member, process: process.clone(), signal }))
+        let signal: Signal = signal.0.parse().map_err(unknown)?;
+        let expected = expected && !signal.only_pauses();
+        names.each(member, |member| Action::Signal(Signalling { member, process: process.clone(), signal, expected }))
     }
 }
 
 pub fn draw(mut draw: Draw) -> Action {
     let process = draw.one_of(&draw.sweep.processes).clone();
     let signal = *draw.one_of(&[Signal::KILL, Signal::TERM, Signal::STOP]);
-    Action::Signal(Signalling { member: draw.member, process, signal })
+    Action::Signal(Signalling {
+        member: draw.member,
+        process,
+        signal,
+        expected: draw.sweep.expected && !signal.only_pauses(),
+    })
+}
+
+impl Episode {
+    /// Refuses a signal that could only keep the run from passing, by [reaching a verdict member](Signalling::expected).
+    pub fn check_aim(&self, action: &Action) -> Result<(), Invalid> {
+        match action {
+            Action::Signal(it) if !it.expected && !it.signal.only_pauses() => {
+                self.check_signals_to(it.member, "signal", "fault")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_signals_to(&self, member: u16, key: &'static str, table: &str) -> Result<(), Invalid> {
+        let member = &self.members[usize::from(member)];
+        let name = &member.name;
+        require!(
+            !member.verdict || self.predates(5),
+            key,
+            "a signal to the verdict member `{name}` may cut its check short, so the run could not pass",
+            "aim it at another member, or give the {table} `expected = true` if `{name}` checks its work in spite of it"
+        );
+        Ok(())
+    }
 }
 
 impl Kind for Signalling {
@@ -56,6 +89,7 @@ impl Kind for Signalling {
             table.set("process", self.process.as_str());
             table.set("signal", self.signal.to_string());
         });
+        keys.set_if(self.expected, "expected", true);
     }
 
     fn check(&self) -> Result<(), Invalid> {

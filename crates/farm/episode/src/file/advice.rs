@@ -121,7 +121,7 @@ fn form(key: &str) -> Option<String> {
         | "to" => (r#""a""#, ", with the name of one member or one table"),
         "partition" => (r#"[["a", "b"], ["c"]]"#, ", with each side in brackets of its own"),
         "heal" | "one_way" | "replace" | "add" | "remove" | "full" | "stall" | "verdict" | "may_crash" | "optional"
-        | "lose_unsynced" | "guest_faults" => ("true", ", with no quotes"),
+        | "expected" | "lose_unsynced" | "guest_faults" => ("true", ", with no quotes"),
         "link" => (r#"{ from = "a", to = "b", latency = "80ms" }"#, ""),
         "disk" => (r#"{ member = "a", flush = "50ms" }"#, r#" in a fault, and disk = "4GiB" in a member"#),
         "clock" => (r#"{ member = "a", ahead = "30s" }"#, ""),

@@ -73,6 +73,9 @@ impl Names {
                 let FaultTable { optional, drawn, overlap, .. } = **table;
                 let fault = Fault { optional, drawn, overlap, ..Fault::new(at_ns, action) };
                 episode.check_fault(&fault, from_ns).within(table)?;
+                if is_typed {
+                    episode.check_aim(&fault.action).within(table)?;
+                }
                 faults.push((fault, nth));
             }
         }
@@ -106,6 +109,9 @@ impl Names {
         if table.grace.is_some() && table.shutdown.is_none() && table.reboot.is_none() {
             return refuse("grace", "nothing shuts down here", "use it with `shutdown` or `reboot`".into());
         }
+        if table.expected && table.signal.is_none() {
+            return refuse("expected", "there is no signal here", "use it with `signal`".into());
+        }
         let tables = [
             table.wipe.as_ref().map(|name| self.each(name, |member| Action::Wipe(Wipe { member }))),
             table.corrupt.as_ref().map(|it| it.read(self)),
@@ -113,7 +119,7 @@ impl Names {
             table.disk.as_ref().map(|it| it.read(self)),
             table.clock.as_ref().map(|it| it.read(self)),
             table.throttle.as_ref().map(|it| it.read(self)),
-            table.signal.as_ref().map(|it| it.read(self)),
+            table.signal.as_ref().map(|it| it.read(self, table.expected)),
         ];
         let written = outage::read(table, self)
             .into_iter()

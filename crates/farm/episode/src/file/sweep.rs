@@ -38,6 +38,7 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
         lasting_ns: table.lasting.map_or(default.lasting_ns, range),
         delay_ns: table.delay.map_or(default.delay_ns, |delay| delay.0),
         lose_unsynced: table.lose_unsynced,
+        expected: table.expected,
         mute: table.mute.clone(),
         processes: table.processes.clone(),
         ports: table.ports.clone(),
@@ -45,6 +46,17 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
     };
     if table.count == 0 {
         return Err(Invalid::new("count", "`count` is zero", "use 1 or more, or remove the table")).within(table);
+    }
+    if !sweep.actions.contains(&SweepAction::Signal) && sweep.expected {
+        return Err(Invalid::new(
+            "expected",
+            "the sweep draws no signal",
+            "list some `processes`, or remove `expected`",
+        ))
+        .within(table);
+    } else if sweep.actions.contains(&SweepAction::Signal) && !sweep.expected {
+        let mut members = sweep.members_for(SweepAction::Signal, episode).into_iter();
+        members.try_for_each(|member| episode.check_signals_to(member, "members", "sweep")).within(table)?;
     }
     sweep.check(episode).map(|()| sweep).within(table)
 }

@@ -248,6 +248,9 @@ pub struct FaultTable {
     pub throttle: Option<ThrottleTable>,
     /// Signal a member's processes of one name.
     pub signal: Option<SignalTable>,
+    /// With `signal`: it may reach a verdict member or a test command, and a command may take 90s to end for it.
+    #[serde(default)]
+    pub expected: bool,
     /// With `kill` or `restart`: drop all writes that are not yet written back, or keep all. Default: the seed chooses.
     pub lose_unsynced: Option<bool>,
     /// Lay this `partition`, `link`, `disk` or `throttle` over whatever else is in force, and replace nothing.
@@ -314,6 +317,9 @@ pub struct SweepTable {
     pub delay: Option<Duration>,
     /// As in a fault, for shutdowns and reboots.
     pub grace: Option<Duration>,
+    /// As in a fault, for signals.
+    #[serde(default)]
+    pub expected: bool,
     /// As in a fault, for kills and restarts.
     pub lose_unsynced: Option<bool>,
     /// Regular expressions for known failures' messages. A search counts those, and neither shrinks them nor fails for them.

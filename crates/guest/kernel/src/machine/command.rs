@@ -18,9 +18,6 @@ static RUN: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 static FIRST_PROCESS: Global<Cell<u32>> = Global::new(Cell::new(0));
 
-/// The agent has been told that its last exit may have been a fault's doing.
-static IS_IN_DOUBT: Global<Cell<bool>> = Global::new(Cell::new(false));
-
 /// The command's thread, until its skew has passed.
 static STARTING: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 
@@ -75,7 +72,6 @@ pub(super) fn wake_at_end(task: Rc<Task>) {
 fn launch(run: u64) {
     let (stdin, its_writer) = power::boot().service.stdin_open.then(|| crate::io::pipe::pair(0).into()).unzip();
     signal_faults::forget();
-    set_doubt(false);
     delays::end(Delay::Launch);
     if power::boot().service.sends_news {
         jobs::begin();
@@ -91,7 +87,6 @@ fn launch(run: u64) {
         let is_as_asked = shutdown::has_begun() && [0, 128 + SIGTERM as i32].contains(&code);
         if !is_as_asked {
             jobs::end(FIRST_PROCESS.get());
-            set_doubt(code == 0 && signal_faults::may_have_cut_short(FIRST_PROCESS.get()));
             outbox::send_in_flight(&FromGuest::Exited {
                 code,
                 at_ns: clock::now(),
@@ -112,12 +107,6 @@ fn launch(run: u64) {
     }
     FIRST_PROCESS
         .set(process::launch(Launch { stdin, prelude: wait_out_skew, ..Launch::new(command, outputs, on_exit) }).id());
-}
-
-fn set_doubt(holds: bool) {
-    if IS_IN_DOUBT.replace(holds) != holds {
-        service::tell(News::Doubt(Doubt::Success, holds));
-    }
 }
 
 /// Machines that are switched on together do not start together, so the seed says who is first.

@@ -62,7 +62,6 @@ pub fn report_assertions(from: &mut Reader) -> Result {
     let (process, thread) = (writer.process.pid, writer.tid());
     ASSERTERS.borrow_mut().insert(process);
     send_in_pieces(from, |bytes| {
-        super::signal_faults::note_assertions(&writer.process, bytes);
         outbox::send_in_flight(&FromGuest::Assertions { process, thread, at_ns: clock::now(), bytes })
     })
 }

@@ -225,7 +225,9 @@ fn obey(message: ToGuest) {
         ToGuest::RunTest { id, name } => super::service::run_test(id, name.to_owned()),
         ToGuest::KillTests => super::service::kill_tests(),
         ToGuest::Relayed { volume, from, bytes } => crate::vfs::shared::hear(volume, from, bytes),
-        ToGuest::Signal { process, signal } => super::signal_faults::send(process, signal.into()),
+        ToGuest::Signal { process, signal, is_expected } => {
+            super::signal_faults::send(process, signal.into(), is_expected)
+        }
         ToGuest::ShutDown { grace_ns } => super::shutdown::order(grace_ns),
         ToGuest::ChangeDate { step_ns, drift } => time::change_date(step_ns, drift),
         ToGuest::Throttle { percent } => {

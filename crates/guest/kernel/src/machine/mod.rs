@@ -14,7 +14,6 @@ mod jitter;
 mod jobs;
 mod outbox;
 mod power;
-mod reactions;
 mod requests;
 mod service;
 mod shutdown;
@@ -38,5 +37,5 @@ pub use requests::{
 };
 pub use service::{set_sysctls, tell};
 pub use shutdown::{CALLS, fence, sysrq_trigger};
-pub use signal_faults::{Sender, note_end, note_going_on, note_passed_on, note_thread_end, note_wait};
+pub use signal_faults::{Sender, note_end, note_going_on, note_passed_on};
 pub use turn::run;

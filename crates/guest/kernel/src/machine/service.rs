@@ -6,7 +6,7 @@ use crate::{
     fs,
     ns::{self, Count, Pid},
     prelude::*,
-    process::{self, Launch, Status},
+    process::{self, Launch, Process, Status},
     sched::{self, NEVER, TaskKind, clock},
     time::SECOND_NS,
     vfs,
@@ -25,10 +25,16 @@ const MOST_DEEPER_FOLDERS: usize = 1000;
 
 type Deferred = Vec<Box<dyn FnOnce()>>;
 
+struct Test {
+    first_process: Pid,
+    /// A signal that it does not expect has reached it, so its exit code says nothing.
+    is_spoilt: bool,
+}
+
 /// Set from a boot until its volumes are mounted.
 static DEFERRED: Global<RefCell<Option<Deferred>>> = Global::new(RefCell::new(None));
-/// The first process of each test command that runs, by its id.
-static TESTS: Global<RefCell<BTreeMap<u32, Pid>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// The test commands that run, by their ids.
+static TESTS: Global<RefCell<BTreeMap<u32, Test>>> = Global::new(RefCell::new(BTreeMap::new()));
 /// Whether the command has been started in this boot.
 static HAS_STARTED: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether some mounts wait for that.
@@ -281,20 +287,27 @@ pub(super) fn run_test(id: u32, name: String) {
         console::print_line(format!("test command {name} starts").as_bytes());
         let (run, command) = (command::run(), vec![format!("{TEMPLATES}/{name}")]);
         let on_exit = Box::new(move |code| {
-            let is_its_own = TESTS
-                .borrow_mut()
-                .remove(&id)
-                .is_some_and(|pid| code != 0 || !super::signal_faults::may_have_cut_short(pid.id()))
+            let is_its_own = TESTS.borrow_mut().remove(&id).is_some_and(|test| !test.is_spoilt)
                 && command::run() == run
                 && !super::shutdown::has_begun()
                 && !super::signal_faults::explain(code);
             tell(News::TestEnded { id, code: is_its_own.then_some(code) });
         });
         let pid = process::launch(Launch::new(command, [Stream::Stdout, Stream::Stderr].map(console::open), on_exit));
-        TESTS.borrow_mut().insert(id, pid);
+        TESTS.borrow_mut().insert(id, Test { first_process: pid, is_spoilt: false });
     });
 }
 
+/// A fault's signal that is not expected is about to reach these.
+pub(super) fn spoil_tests_of(targets: &[Rc<Process>]) {
+    for (id, test) in TESTS.borrow_mut().iter_mut() {
+        if targets.iter().any(|process| process.launch == test.first_process) {
+            test.is_spoilt = true;
+            outbox::send(&FromGuest::ReachedTest { id: *id });
+        }
+    }
+}
+
 pub(super) fn kill_tests() {
-    once_mounted(|| TESTS.take().into_values().for_each(kill_launch));
+    once_mounted(|| TESTS.take().into_values().for_each(|test| kill_launch(test.first_process)));
 }

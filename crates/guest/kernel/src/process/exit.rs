@@ -74,7 +74,6 @@ impl Thread {
 pub(super) fn end_thread(thread: &Thread) {
     let process = &thread.process;
     thread.leave_space();
-    crate::machine::note_thread_end(thread);
     if process.threads.borrow().len() == 1 {
         process.keep_peaks(thread);
     }

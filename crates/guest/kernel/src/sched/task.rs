@@ -300,7 +300,6 @@ pub fn block(deadline_ns: u64) -> Woken {
     if task.is_interrupted() {
         return Woken::Interrupted;
     }
-    crate::machine::note_wait();
     match sleep(&task, deadline_ns) {
         Woken::Notified if task.is_interrupted() => Woken::Interrupted,
         woken => woken,

@@ -2,7 +2,7 @@
 
 use super::{Info, LAST_SIGNAL, SignalSet, frame::AltStack, timers::Timers};
 use crate::prelude::*;
-use linux_raw_sys::general::{SA_NOCLDSTOP, SA_NOCLDWAIT, SIGCHLD, SIGINT};
+use linux_raw_sys::general::{SA_NOCLDSTOP, SA_NOCLDWAIT, SIGCHLD};
 use lockstep_platform::Fault;
 
 const DEFAULT: u64 = 0;
@@ -87,8 +87,6 @@ pub struct ProcessSignals {
     pub(super) first_takers: RefCell<BTreeMap<u32, Weak<Thread>>>,
     /// It is the first of a PID namespace, and so takes only the signals that it has handlers for.
     pub is_protected: Cell<bool>,
-    /// Its program began with `SIGINT` ignored, which Node.js for one undoes.
-    began_in_background: Cell<bool>,
 }
 
 impl ProcessSignals {
@@ -131,11 +129,6 @@ impl ProcessSignals {
         self.with_handler(|handler| handler == IGNORE)
     }
 
-    /// A script's `&` leaves `SIGINT` ignored.
-    pub fn seems_in_background(&self) -> bool {
-        self.began_in_background.get() || self.ignored().has(SIGINT)
-    }
-
     pub fn caught(&self) -> SignalSet {
         self.with_handler(|handler| handler > IGNORE)
     }
@@ -160,7 +153,6 @@ impl ProcessSignals {
     }
 
     pub fn reset_for_exec(&self) {
-        self.began_in_background.set(self.seems_in_background());
         self.reset_handlers();
         self.timers.posix.take();
         self.pending.discard(|info| info.timer().is_some());

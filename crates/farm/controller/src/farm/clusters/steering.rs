@@ -368,6 +368,7 @@ impl<'a> Steering<'a> {
         let episode = self.check_steerable(id).await?;
         let FaultLine { actions, optional } =
             episode.parse_fault_line(line).map_err(|error| ErrorKind::BadInput.because(error))?;
+        actions.iter().try_for_each(|it| episode.check_aim(it)).map_err(|error| ErrorKind::BadInput.because(error))?;
         let parts = self.leader.farm().cluster(id)?.parts.len();
         // Only a member's own part can say whether a fault found anything to act on.
         let by_part = actions.into_iter().into_group_map_by(|action| match action {

@@ -57,11 +57,6 @@ pub fn is_filter(process: &Process) -> bool {
     file(process, 0).is_some_and(|input| pipe::is_programs(&input))
 }
 
-/// Whether its output goes to a filter, whose exit code a shell takes in place of its own.
-pub fn is_filtered(process: &Process) -> bool {
-    process::all().iter().any(|other| file(other, 0).is_some_and(|input| feeds(process, &input)))
-}
-
 fn writes(process: &Process, number: i32) -> impl Iterator<Item = writers::Write> {
     file(process, number).into_iter().flat_map(|end| pipe::latest_writes(&end))
 }

@@ -234,8 +234,9 @@ impl World {
                 member.record.exit_code = None;
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
             }
-            Action::Signal(Signalling { ref process, signal, .. }) => {
-                member.inbox.push(at_ns, &ToGuest::Signal { process, signal: signal.number() });
+            Action::Signal(ref it @ Signalling { ref process, signal, .. }) => {
+                let order = ToGuest::Signal { process, signal: signal.number(), is_expected: self.is_expected(it) };
+                self.members[slot].inbox.push(at_ns, &order);
             }
             Action::Freeze { .. } => member.set_frozen(true, at_ns),
             Action::Thaw { .. } => member.set_frozen(false, at_ns),

@@ -7,11 +7,7 @@ use lockstep_record::{Cause, pending::Claim};
 impl World {
     pub(in super::super) fn hear_doubt(&mut self, slot: usize, doubt: Doubt, holds: bool, at_ns: u64) {
         let (member, spec) = (self.members[slot].record.index, self.spec(slot));
-        let is_harmless = matches!(doubt, Doubt::Exit(code) if spec.may_crash || self.will_restart(member, code.into()))
-            && !spec.verdict
-            && !self.has_tests_in(member);
-        let is_moot = doubt == Doubt::Success && !spec.verdict || doubt == Doubt::Unbegun && spec.verdict;
-        if is_harmless || is_moot || self.waiver_of_format().is_some() {
+        if doubt == Doubt::Unbegun && spec.verdict || self.waiver_of_format().is_some() {
             return;
         }
         let [since_ns, until_ns] = self.ledger.doubts.entry((member, doubt)).or_insert([at_ns; 2]);
@@ -23,39 +19,34 @@ impl World {
     }
 
     pub(super) fn debts_of_doubts(&self) -> impl Iterator<Item = Claim> {
-        self.debts_of(|_| true)
+        self.debts_of(|_| true).chain(self.debts_of_signals())
     }
 
     fn debts_of(&self, counts: impl Fn(Doubt) -> bool) -> impl Iterator<Item = Claim> {
-        self.ledger.doubts.iter().filter(move |((_, doubt), _)| counts(*doubt)).filter_map(|(&(member, doubt), &[since_ns, until_ns])| {
-            let name = self.plan.names.get(usize::from(member))?;
-            let done_ns = [since_ns, if until_ns == NEVER { u64::MAX } else { until_ns.checked_sub(1)? }];
-            let why = match doubt {
-                Doubt::Clash => return self.debt_of_wipe(member).map(|debt| Claim { done_ns, ..debt }),
-                Doubt::MappedAssertions => format!(
-                    "what {name} stored in a mapped file of assertions was not checked: \
+        self.ledger.doubts.iter().filter(move |((_, doubt), _)| counts(*doubt)).filter_map(
+            |(&(member, doubt), &[since_ns, until_ns])| {
+                let name = self.plan.names.get(usize::from(member))?;
+                let done_ns = [since_ns, if until_ns == NEVER { u64::MAX } else { until_ns.checked_sub(1)? }];
+                let why = match doubt {
+                    Doubt::Clash => return self.debt_of_wipe(member).map(|debt| Claim { done_ns, ..debt }),
+                    Doubt::MappedAssertions => format!(
+                        "what {name} stored in a mapped file of assertions was not checked: \
                     write to that file, or keep it under 16 MiB and unmap it before the verdict"
-                ),
-                Doubt::Success => format!(
-                    "{name} exited with 0 after a fault's signal had told it or its child to end, so its test may not have finished: \
-                    signal a process of another name, use USR1 to tell it to finish, or let it outlive that child by a second"
-                ),
-                Doubt::Unbegun => {
-                    format!("the verdict came before {name} had started, since a freeze held it: thaw it sooner")
-                }
-                Doubt::Exit(code) => format!(
-                    "a command of {name} went on after a fault's signal, and later exited with {code}, which may be a failure \
-                    of its own: if the signal is to end it, use TERM, or give the member `may_crash = true`"
-                ),
-            };
-            let is_by_draw = doubt == Doubt::Unbegun && self.life(member).has_met_draw();
-            Some(Claim { done_ns, ..debt(cause_of(is_by_draw, Cause::Unchecked), why) })
-        })
+                    ),
+                    Doubt::Unbegun => {
+                        format!("the verdict came before {name} had started, since a freeze held it: thaw it sooner")
+                    }
+                };
+                let is_by_draw = doubt == Doubt::Unbegun && self.life(member).has_met_draw();
+                Some(Claim { done_ns, ..debt(cause_of(is_by_draw, Cause::Unchecked), why) })
+            },
+        )
     }
 
     /// The first that still holds, with its time. A start is owed only by the verdict.
     pub(in super::super) fn first_doubt(&self) -> Option<(u64, String)> {
         self.debts_of(|doubt| doubt != Doubt::Unbegun)
+            .chain(self.debts_of_signals())
             .filter(|debt| debt.done_ns[1] == u64::MAX)
             .map(|debt| (debt.done_ns[0], debt.reason))
             .min()

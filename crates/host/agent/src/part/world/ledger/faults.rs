@@ -35,6 +35,8 @@ pub struct Ledger {
     wipes: BTreeMap<u16, Entry>,
     /// By member: from when each has held, and until when.
     pub(super) doubts: BTreeMap<(u16, Doubt), [u64; 2]>,
+    /// The time and the reason of the first signal that reached a checker unexpected, by whether it was drawn.
+    pub(super) signals: BTreeMap<bool, (u64, String)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -118,6 +120,10 @@ impl Ledger {
 
     fn open_entry(&mut self, member: u16) -> Option<&mut Entry> {
         self.entries.last_mut().filter(|it| self.is_last_open && it.fault.action.member() == Some(member))
+    }
+
+    pub(super) fn open_fault(&mut self, member: u16) -> Option<Fault> {
+        self.open_entry(member).map(|entry| entry.fault.clone())
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -207,7 +213,10 @@ impl World {
         let Some(entry) = self.ledger.open_entry(self.members[slot].record.index) else { return };
         let fault = entry.fault.clone();
         match (found, &fault.action) {
-            (Ok(()), _) => entry.meet(|need| need == Need::Answer, fault.at_ns),
+            (Ok(()), _) => {
+                entry.meet(|need| need == Need::Answer, fault.at_ns);
+                self.note_find(slot);
+            }
             (Err(_), Action::Kill { .. } | Action::Restart { .. }) => entry.spare("what was not flushed to"),
             (Err(_), Action::Wipe(_)) => entry.spare("what was written to"),
             (Err(_), Action::Corrupt(_)) if !entry.is_untouched() => {

@@ -8,6 +8,7 @@ mod faults;
 mod needs;
 mod reach;
 mod schedule;
+mod signals;
 #[cfg(test)]
 mod tests;
 mod unfinished;

@@ -192,7 +192,8 @@ impl Tests {
         self.forgoes_finally |= is_driver;
         if self.is_needed(&command) {
             let why = format!(
-                "the test command {} was cut short by a signal or its member's end: keep faults from it",
+                "the test command {} was cut short by a signal or its member's end: keep faults from it, \
+                or give a signal that it survives `expected = true`",
                 command.name
             );
             self.unchecked.get_or_insert((if is_by_draw { Cause::Untried } else { Cause::Unchecked }, why));
@@ -261,6 +262,10 @@ impl World {
 
     pub(in super::super) fn has_tests_in(&self, member: u16) -> bool {
         self.services.tests.commands.iter().any(|command| command.member == member)
+    }
+
+    pub(in super::super) fn running_test(&self, id: u32) -> Option<String> {
+        self.services.tests.running.get(&id).map(|command| command.name.clone())
     }
 
     /// Why the members' tests cannot be said to have run, and whether a drawn fault may be to blame.
