@@ -6,6 +6,25 @@ fn signal(member: &str, process: &str, signal: &str) -> String {
     format!("signal = {{ member = '{member}', process = '{process}', signal = '{signal}' }}")
 }
 
+fn expected(signal: &str) -> String {
+    format!("{signal}\nexpected = true")
+}
+
+/// Only a typed file is refused for a signal to a verdict member.
+fn spelled_out(format: u8, episode: &str) -> String {
+    format!("# Spelled out by Lockstep, in format {format}.\n{episode}")
+}
+
+/// A verdict member's script passes after a `TERM` only if that is expected.
+#[track_caller]
+fn passes_only_if_expected(script: &str, process: &str) {
+    let (scratch, hit) = (Scratch::new(), signal("m", process, "TERM"));
+    let episode = |fault: &str| verdict_member("m", &["sh", "-c", script]) + &faults(&[(5, fault)]);
+    scratch.run(&spelled_out(5, &episode(&hit)), &["--computing", "free"]).exits(1);
+    assert_eq!(scratch.report("episode")["outcome"], "incomplete", "{script}");
+    scratch.run(&episode(&expected(&hit)), &["--computing", "free"]).exits(0);
+}
+
 #[test]
 fn every_process_of_the_name_is_stopped_continued_and_killed_in_any_namespace() {
     let script = r#"
@@ -28,6 +47,7 @@ fn every_process_of_the_name_is_stopped_continued_and_killed_in_any_namespace() 
 fn a_command_that_a_signal_ends_has_not_crashed_but_one_that_gives_up_has() {
     let outcome = |script: &str, process: &str, more: &str| {
         let (scratch, hit) = (Scratch::new(), signal("m", process, "TERM"));
+        let hit = if more.contains("verdict") { expected(&hit) } else { hit };
         let episode = judge(9) + &member("m", &["sh", "-c", script]) + more + &faults(&[(2, &hit)]);
         scratch.run(&episode, crate::support::TWO_HOSTS);
         let report = scratch.report("episode");
@@ -143,27 +163,32 @@ fn a_second_signal_that_is_ignored_leaves_a_shutdown_excused() {
 }
 
 #[test]
-fn a_late_exit_after_a_signal_that_asks_for_no_end_is_excused_only_by_a_shutdown() {
+fn a_late_exit_after_a_signal_that_asks_for_no_end_is_excused_only_if_expected() {
     let python = |handler: &str, rest: &str| {
         format!(
             "exec python3 -c 'import os, signal, threading, time; end = lambda *_: (time.sleep(30), os._exit(129))\nsignal.signal(1, {handler})\n{rest}'"
         )
     };
     let (own_exit, work) = ("for _ in range(9): time.sleep(1)\nos._exit(129)", "while True: time.sleep(1)");
-    for (script, process, expected) in [
-        (python("print", own_exit), "python3", "later exited with 129"),
-        (python("lambda *_: time.sleep(1)", own_exit), "python3", "later exited with 129"),
-        ("trap : HUP; sleep 9; exit 129".to_owned(), "sh", "later exited with 129"),
-        (python("end", work), "python3", "pass"),
-        (python("lambda *_: threading.Thread(target=end).start()", work), "python3", "pass"),
-        ("trap 'sleep 30; exit 129' HUP; sleep 1d & wait".to_owned(), "sh", "pass"),
-        ("trap 'exit 129' HUP; while sleep 0.7; do :; done".to_owned(), "sh", "pass"),
+    for (script, process, is_prompt) in [
+        (python("print", own_exit), "python3", false),
+        (python("lambda *_: time.sleep(1)", own_exit), "python3", false),
+        ("trap : HUP; sleep 9; exit 129".to_owned(), "sh", false),
+        (python("end", work), "python3", false),
+        (python("lambda *_: threading.Thread(target=end).start()", work), "python3", false),
+        ("trap 'sleep 30; exit 129' HUP; sleep 1d & wait".to_owned(), "sh", false),
+        ("trap 'exit 129' HUP; while sleep 0.7; do :; done".to_owned(), "sh", true),
     ] {
-        let (scratch, hit) = (Scratch::new(), faults(&[(3, &signal("m", process, "HUP"))]));
-        scratch.run(&(judge(60) + &member("m", &["sh", "-c", &script]) + &hit), &["--computing", "free"]);
-        let report = scratch.report("episode");
-        let reason = report["reason"].as_str().or(report["outcome"].as_str()).unwrap();
-        assert!(reason.contains(expected), "{script}: {reason}");
+        let (scratch, hit) = (Scratch::new(), signal("m", process, "HUP"));
+        let episode = |fault: &str| judge(60) + &member("m", &["sh", "-c", &script]) + &faults(&[(3, fault)]);
+        let run = scratch.run(&episode(&hit), &["--computing", "free"]);
+        assert_eq!(
+            scratch.report("episode")["reason"].as_str(),
+            (!is_prompt).then_some("m exited with 129"),
+            "{script}"
+        );
+        assert_eq!(run.stdout.contains("`expected = true`"), !is_prompt, "{run:?}");
+        scratch.run(&episode(&expected(&hit)), &["--computing", "free"]).exits(0);
     }
 }
 
@@ -171,64 +196,65 @@ fn a_late_exit_after_a_signal_that_asks_for_no_end_is_excused_only_by_a_shutdown
 fn a_second_hang_up_leaves_a_shutdown_shown() {
     let server = member("m", &["sh", "-c", "trap 'sleep 9; exit 129' HUP; sleep 999 & wait"]);
     let hit = signal("m", "sh", "HUP");
-    Scratch::new().run(&(judge(60) + &server + &faults(&[(2, &hit), (6, &hit)])), &["--computing", "free"]).exits(0);
+    for (hit, code) in [(expected(&hit), 0), (hit, 1)] {
+        let episode = judge(60) + &server + &faults(&[(2, &hit), (6, &hit)]);
+        Scratch::new().run(&episode, &["--computing", "free"]).exits(code);
+    }
 }
 
 #[test]
 fn a_script_may_leave_its_loop_for_a_hang_up_and_then_drain() {
     let script = "import signal, time; stop = []; signal.signal(1, lambda *_: stop.append(1))\n\
         while not stop: time.sleep(0.7)\ntime.sleep(9); exit(129)";
-    let episode =
-        judge(60) + &member("m", &["python3", "-c", script]) + &faults(&[(3, &signal("m", "python3", "HUP"))]);
-    Scratch::new().run(&episode, &["--computing", "free"]).exits(0);
-}
-
-#[test]
-fn a_success_after_a_death_whose_code_a_shell_may_drop_needs_a_check_between() {
-    let assertion = |hit: bool| {
-        let fields = r#""assert_type": "always", "message": "m", "must_hit": true, "condition": true"#;
-        format!(r#"echo '{{"antithesis_assert": {{{fields}, "hit": {hit}}}}}' > /run/lockstep/assertions"#)
-    };
-    let (scratch, driver) = (Scratch::new(), "tail -f /dev/null");
-    for (script, outcome) in [
-        (format!("{driver} & {driver} & wait"), "incomplete"),
-        (format!("timeout 99 {driver} & wait; echo done"), "incomplete"),
-        (format!("env --default-signal {driver} & wait"), "incomplete"),
-        (format!("({driver}; echo done) & wait"), "incomplete"),
-        (format!("{driver} || exit 1 & {driver} || exit 1 & wait"), "incomplete"),
-        (format!("{driver} | cat; /bin/true"), "incomplete"),
-        (format!("{driver} | cat; {}", assertion(true)), "incomplete"),
-        (format!("{driver} & wait; {}", assertion(false)), "incomplete"),
-        (format!("printf '#!/bin/sh\\n{driver} & wait' > /t; chmod +x /t; /t"), "incomplete"),
-        (format!("{driver} & wait; {}", assertion(true)), "pass"),
-        (format!("{driver} & wait; /bin/true"), "pass"),
-        (format!("sh -c '{driver} & wait $!'; [ $? = 143 ]"), "pass"),
-        (format!("{driver} & exec busybox sleep 5.5"), "pass"),
-        (format!("exec python3 -c 'import os; os.system(\"{driver} & wait\")'"), "pass"),
-        (format!("exec timeout 99 sh -c '{driver} & wait'"), "incomplete"),
-        (format!("{driver} & wait; exec /bin/true"), "pass"),
-        (format!("{driver} & sleep 5.5; exit"), "pass"),
-        (format!("{driver} & exec sleep 5.5"), "pass"),
-        (format!("{driver}; [ $? = 143 ]"), "pass"),
-    ] {
-        let episode = verdict_member("m", &["sh", "-c", &script]) + &faults(&[(5, &signal("m", "tail", "TERM"))]);
-        scratch.run(&episode, &["--computing", "free"]);
-        assert_eq!(scratch.report("episode")["outcome"], outcome, "{script}");
+    let hit = signal("m", "python3", "HUP");
+    for (hit, code) in [(expected(&hit), 0), (hit, 1)] {
+        let episode = judge(60) + &member("m", &["python3", "-c", script]) + &faults(&[(3, &hit)]);
+        Scratch::new().run(&episode, &["--computing", "free"]).exits(code);
     }
 }
 
 #[test]
-fn a_success_that_a_faults_signal_asked_for_is_no_verdict() {
-    let (scratch, yielding) = (Scratch::new(), "bash -c 'trap \"exit 0\" TERM; sleep 99 & wait; false'");
-    for (script, outcome) in [
-        (format!("exec {yielding}"), "incomplete"),
-        (format!("{yielding}; exit $?"), "incomplete"),
-        ("bash -c 'sleep 99 > /dev/null; false' | cat".to_owned(), "incomplete"),
-        (format!("{yielding}; sleep 5"), "pass"),
-        ("trap '' TERM; bash -c 'sleep 9; true'".to_owned(), "pass"),
+fn a_success_after_a_death_whose_code_a_shell_may_drop_counts_only_if_that_is_expected() {
+    let assertion = |hit: bool| {
+        let fields = r#""assert_type": "always", "message": "m", "must_hit": true, "condition": true"#;
+        format!(r#"echo '{{"antithesis_assert": {{{fields}, "hit": {hit}}}}}' > /run/lockstep/assertions"#)
+    };
+    let driver = "tail -f /dev/null";
+    for script in [
+        format!("{driver} & {driver} & wait"),
+        format!("timeout 99 {driver} & wait; echo done"),
+        format!("env --default-signal {driver} & wait"),
+        format!("({driver}; echo done) & wait"),
+        format!("{driver} || exit 1 & {driver} || exit 1 & wait"),
+        format!("{driver} | cat; /bin/true"),
+        format!("{driver} | cat; {}", assertion(true)),
+        format!("{driver} & wait; {}", assertion(false)),
+        format!("printf '#!/bin/sh\\n{driver} & wait' > /t; chmod +x /t; /t"),
+        format!("{driver} & wait; {}", assertion(true)),
+        format!("{driver} & wait; /bin/true"),
+        format!("sh -c '{driver} & wait $!'; [ $? = 143 ]"),
+        format!("{driver} & exec busybox sleep 5.5"),
+        format!("exec python3 -c 'import os; os.system(\"{driver} & wait\")'"),
+        format!("exec timeout 99 sh -c '{driver} & wait'"),
+        format!("{driver} & wait; exec /bin/true"),
+        format!("{driver} & sleep 5.5; exit"),
+        format!("{driver} & exec sleep 5.5"),
+        format!("{driver}; [ $? = 143 ]"),
     ] {
-        let fault = "fault = [{at = '5s', signal = {member = 'm', process = 'bash', signal = 'TERM'}}]";
-        scratch.run(&format!("computing = 'free'\n{fault}\n{}", verdict_member("m", &["sh", "-c", &script])), &[]);
-        assert_eq!(scratch.report("episode")["outcome"], outcome, "{script}");
+        passes_only_if_expected(&script, "tail");
+    }
+}
+
+#[test]
+fn a_success_that_a_faults_signal_asked_for_is_no_verdict_unless_that_is_expected() {
+    let yielding = "bash -c 'trap \"exit 0\" TERM; sleep 99 & wait; false'";
+    for script in [
+        format!("exec {yielding}"),
+        format!("{yielding}; exit $?"),
+        "bash -c 'sleep 99 > /dev/null; false' | cat".to_owned(),
+        format!("{yielding}; sleep 5"),
+        "trap '' TERM; bash -c 'sleep 9; true'".to_owned(),
+    ] {
+        passes_only_if_expected(&script, "bash");
     }
 }

@@ -175,9 +175,15 @@ fn a_service_that_a_signal_has_ended_has_not_completed() {
 fn a_test_command_that_a_signal_kills_is_cut_short() {
     let services =
         json!({"db": service("sleep 1d", json!({})), "w": setting_up("sleep 1d", with_tests("t", json!({})))});
-    let keys = "duration = '30s'\nfault = [{at = '5s', signal = {member = 'w', process = 'usleep', signal = 'KILL'}}]";
+    let keys = |more| {
+        format!(
+            "duration = '30s'\nfault = [{{at = '5s', signal = {{member = 'w', process = 'usleep', signal = 'KILL'}}{more}}}]"
+        )
+    };
     for (name, outcome, words) in [(DRIVER, "pass", ""), ("t/main/singleton_driver_x", "incomplete", "was cut short")] {
-        project(services.clone(), &[(name, "exec /bin/usleep 20000000")]).ends(keys, outcome, words);
+        project(services.clone(), &[(name, "exec /bin/usleep 20000000")])
+            .ends(&keys(", expected = true"), outcome, words)
+            .ends(&keys(""), "incomplete", "`expected = true`");
     }
 }
 
