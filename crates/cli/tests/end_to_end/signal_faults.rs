@@ -1,6 +1,7 @@
 //! The `signal` fault.
 
 use crate::support::{Farm, Scratch, members::*};
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 fn signal(member: &str, process: &str, signal: &str) -> String {
     format!("signal = {{ member = '{member}', process = '{process}', signal = '{signal}' }}")
@@ -256,5 +257,123 @@ fn a_success_that_a_faults_signal_asked_for_is_no_verdict_unless_that_is_expecte
         "trap '' TERM; bash -c 'sleep 9; true'".to_owned(),
     ] {
         passes_only_if_expected(&script, "bash");
+    }
+}
+
+/// Each puts the command `@` in a place where its end may go unnoticed.
+const HIDING_PLACES: [&str; 12] = [
+    "@ & wait",
+    "@ & sleep 9 & wait",
+    "@ | cat",
+    "@ || true",
+    "@; /bin/true",
+    "w() { @; }; w & w & wait",
+    "set -m; @ & wait",
+    "(sleep 0.1; @) & wait",
+    "timeout 99 @ & wait",
+    "echo 1 2 | xargs -n1 -P2 @ & wait",
+    "trap 'exit 0' HUP INT TERM USR1; @ & wait",
+    "trap '' HUP INT TERM USR1; @",
+];
+
+/// A driver in one to three such places, each a script of a drawn shell. It gives the outermost script.
+fn draw_script(scratch: &Scratch, dice: &mut StdRng) -> String {
+    let mut command = "driver".to_owned();
+    for depth in 0..*[1, 2, 3].choose(dice).unwrap() {
+        let (shell, place) =
+            (["bash", "dash", "busybox sh"].choose(dice).unwrap(), HIDING_PLACES.choose(dice).unwrap());
+        scratch.write(&format!("s/{depth}"), place.replace('@', &command));
+        command = format!("{shell} /s/{depth}");
+    }
+    scratch.write("s/driver", "#!/bin/sh\nsleep 5; true\n");
+    format!("#!/bin/sh\nPATH=/s:$PATH; {command}; true\n")
+}
+
+#[test]
+fn no_drawn_script_passes_after_any_signal_that_is_not_expected() {
+    let mut signals = (1..32).filter(|number| ![18, 19].contains(number)).cycle();
+    for seed in 0..10 {
+        let (scratch, dice) = (Scratch::new(), &mut StdRng::seed_from_u64(seed));
+        let (script, path) = (draw_script(&scratch, dice), "/opt/antithesis/test/v1/main/parallel_driver_x");
+        scratch.write("s/main", script).shell("chmod +x s/*");
+        let checker = match seed % 2 {
+            0 => verdict_member("m", &["/s/main"]) + "files = { '/s' = 's' }\n",
+            _ => member("m", &["sleep", "1d"]) + &format!("files = {{ '/s' = 's', '{path}' = 's/main' }}\n"),
+        };
+        let tests = if seed % 2 == 0 { "" } else { "duration = '3s'\nsetup_wait = '0s'\n" };
+        let ready = r#"echo '{"antithesis_setup": {"status": "complete"}}' > /run/lockstep/assertions"#;
+        let mut episode = format!("seed = 1\ncomputing = 'free'\nlimit = '1m'\nfork_at = '1s'\n{tests}{checker}");
+        episode += &(member("ready", &["sh", "-c", ready]) + "[[branch]]\nname = 'calm'\n");
+        let numbers = Vec::from_iter(signals.by_ref().take(6));
+        for number in &numbers {
+            let hit = signal("m", ["driver", "sleep"].choose(dice).unwrap(), &number.to_string());
+            episode += &format!("[[branch]]\nname = '{number}'\nfault = [{{ at = '2s', {hit} }}]\n");
+        }
+        scratch.run(&spelled_out(5, &episode), &[]).exits(1);
+        assert_eq!(scratch.report("episode.calm")["outcome"], "pass", "seed {seed}");
+        for number in numbers {
+            let report = scratch.report(&format!("episode.{number}"));
+            let is_told = report["reason"].as_str().is_some_and(|it| it.contains("`expected = true`"));
+            // These stop the driver for good.
+            let is_stopped = (20..=22).contains(&number) && report["outcome"] == "timeout";
+            assert!(
+                report["outcome"] == "incomplete" && is_told || is_stopped,
+                "seed {seed}, signal {number}: {report}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_signal_to_a_verdict_member_needs_the_key_whoever_asks_for_it() {
+    let checker = verdict_member("m", &["sh", "-c", "tail -f /dev/null & sleep 9; exit"]);
+    let (scratch, hit) = (Scratch::new(), signal("m", "tail", "KILL"));
+    let sweep = "[[sweep]]\ncount = 4\nactions = ['signal']\nprocesses = ['tail']\nmembers = ['m']\ngap = ['1s', '2s']";
+    for rest in [faults(&[(1, &hit)]), sweep.to_owned()] {
+        let refused = scratch.run(&format!("{checker}{rest}"), &[]);
+        assert!(refused.code == Some(2) && refused.stderr.contains("`expected = true`"), "{refused:?}");
+        scratch.run(&format!("{checker}{rest}\nexpected = true"), &[]).exits(0);
+    }
+    for (keys, outcome) in [("", "incomplete"), (", optional = true", "incomplete"), (", expected = true", "pass")] {
+        let asker = member("asker", &["sh", "-c", &format!("sleep 1; echo \"{hit}{keys}\" > /run/lockstep/fault")]);
+        scratch.run(&format!("guest_faults = true\n{asker}{checker}"), crate::support::TWO_HOSTS);
+        assert_eq!(scratch.report("episode")["outcome"], outcome, "{keys}");
+    }
+    for (format, keys, outcome) in [(5, "drawn = true", "untried"), (4, "", "pass")] {
+        scratch.run(&spelled_out(format, &(checker.clone() + &faults(&[(1, &hit)]) + keys)), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], outcome);
+    }
+    let paused = faults(&[(1, &signal("m", "sh", "STOP")), (2, &signal("m", "sh", "CONT"))]);
+    scratch.run(&(checker.clone() + &paused), &[]).exits(0);
+
+    let farm = Farm::up(1);
+    let id = farm.start(&checker, &["--until", "1s"]);
+    let refused = farm.lockstep(&["fault", &id, "signal", "m", "tail", "KILL"]);
+    assert!(refused.code == Some(2) && refused.stderr.contains("`expected = true`"), "{refused:?}");
+    farm.lockstep(&["fault", &id, "signal", "m", "tail", "KILL", "expected=true"]).exits(0);
+    farm.lockstep(&["resume", &id]).exits(0);
+    farm.lockstep(&["wait", &id]).exits(0);
+}
+
+#[test]
+fn an_exit_is_a_signals_doing_for_just_the_stated_time() {
+    for (name, code, key, most_s) in [("TERM", 143, false, 90), ("HUP", 129, false, 2), ("HUP", 129, true, 90)] {
+        let hit = signal("m", "sh", name);
+        let planned = faults(&[(5, &if key { expected(&hit) } else { hit })]);
+        for (after_s, reason) in [(most_s - 1, "pass".to_owned()), (most_s + 1, format!("m exited with {code}"))] {
+            let script = format!("trap : {name}; sleep {}; exit {code}", 5 + after_s);
+            assert_eq!(reason_with(&script, &planned), reason, "{name} {key} {after_s}");
+        }
+    }
+}
+
+#[test]
+fn a_check_after_an_expected_kill_of_a_writer_counts() {
+    let scratch = Scratch::new();
+    for (more, outcome) in [("", "pass"), ("echo lost >> /acks;", "fail")] {
+        let script = format!("echo 1 > /db; tail -f /db | tee /acks; {more} cmp /db /acks");
+        let planned = faults(&[(5, &expected(&signal("m", "tail", "KILL")))]);
+        scratch.run(&(verdict_member("m", &["sh", "-c", &script]) + &planned), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], outcome);
     }
 }
