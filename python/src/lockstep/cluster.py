@@ -24,8 +24,6 @@ HOLD_LEASE_S = 20
 MOST_LINE_CHARS = 64 << 20
 # A process that a command has killed may die just after that command has ended.
 _LAST_ACT_NS = 20_000_000
-# Together these outlast the longest wait before a restart, and the run that shows a recovery.
-_RECOVERY_STEPS, _RECOVERY_STEP_NS = 20, 15_000_000_000
 _NO_CHECK = "nothing gave a verdict before the default `duration`"
 
 
@@ -99,42 +97,27 @@ class Cluster:
         self._connection.watches.tell(self.id, report)
         return report
 
-    def _record(self, *, is_last: bool = False, may_put_off: bool = False) -> Any:
-        """For the last, it first runs on until a command's last act has shown, and no service is failing.
-
-        Under a hold the latter may take real minutes, so it can be left to a later reading.
-        """
+    def _record(self, *, is_last: bool = False) -> Any:
+        """For the last, it first runs on until a command's last act has shown."""
         if is_last and self._has_just_run_a_command:
             self._run_on(_LAST_ACT_NS)
         record = self._connection.call("GET", f"{self._path}/record")
-        steps = iter(range(_RECOVERY_STEPS))
-        awaits_recovery = is_last and not (may_put_off and self._holds())
-        while awaits_recovery and record.get("unrecovered") and not record["first_failure"]:
-            service, undoings = record["unrecovered"]
-            if next(steps, None) is not None and self._run_on(_RECOVERY_STEP_NS, undoings):
-                # A fault that is undone here was not the test's to miss.
-                record = self._record() | {"first_missed_fault": record.get("first_missed_fault")}
-            else:
-                record["first_failure"] = (record["clock_ns"], f"{service} keeps exiting with errors")
         if is_last and (record["reason"] or "").startswith(_NO_CHECK):
             # The test was the check. A run names this lack only if it owes nothing else.
             record |= {"outcome": "pass", "cause": None, "reason": None}
         return record
 
-    def _run_on(self, most_ns: int, undoings: Sequence[str] = ()) -> bool:
-        """Says whether there was room for that, well short of the limit."""
+    def _run_on(self, most_ns: int) -> None:
+        """It stays well short of the limit."""
         status = self._status()
         step_ns = min(most_ns, (status.limit_ns - status.clock_ns) // 2)
         if status.report is None and step_ns > 0:
             try:
-                for action in undoings:
-                    self._connection.call("POST", f"{self._path}/faults", {"action": f"{action}, optional = true"})
                 with self._pausing():
                     self._connection.call("POST", f"{self._path}/resume", {"until_ns": status.clock_ns + step_ns})
             except LockstepError:
                 if self._status().report is None:
                     raise
-        return step_ns > 0
 
     def status(self) -> Status:
         status = self._status()
@@ -148,7 +131,7 @@ class Cluster:
     def remove(self) -> None:
         """Ends the cluster and deletes its output, unless that has been done."""
         if watch := self._connection.watches.all.get(self.id):
-            watch.is_over |= not (watch.awaits_recovery or watch.failed_in_body)
+            watch.is_over |= not watch.failed_in_body
         self._connection.watches.keep_record(self.id)
         self._remove()
 
@@ -579,8 +562,6 @@ class Cluster:
             raise
         with self._unless_ended():
             release()
-        if os.getpid() == pid and not self._holds() and (watch := self._connection.watches.all.get(self.id)):
-            watch.await_recovery()
 
     def _explained(self, refusal: LockstepError) -> LockstepError:
         """For a note, which does not count as telling the caller of a report."""

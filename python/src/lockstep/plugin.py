@@ -188,7 +188,7 @@ def _end_watch(item: pytest.Item) -> None:
     # It may have been skipped or have failed as expected, and other fixtures may have run its clusters since.
     with contextlib.closing(item.stash[_WATCHES]):
         if not item.stash[_HAS_FAILED]:
-            _judge_all(item, is_final=True)
+            _judge_all(item)
 
 
 @pytest.fixture
@@ -201,20 +201,20 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boots: _Boots, _lockstep_w
         yield fork
 
 
-def _judge_all(item: pytest.Item, *, is_final: bool) -> None:
+def _judge_all(item: pytest.Item) -> None:
     own = item.stash.get(_CLUSTER, None)
     item.stash[_HAS_FAILED] = True
     for id, watch in item.stash[_WATCHES].gather().items():
-        _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", watch, is_final)
+        _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", watch)
     item.stash[_HAS_FAILED] = False
 
 
-def _judge(name: str, watch: Watch, is_final: bool) -> None:
+def _judge(name: str, watch: Watch) -> None:
     """Fails the test unless a cluster is known to have done nothing wrong that the test was not told of."""
     if watch.is_over:
         return
     try:
-        untold = watch.untold(is_final=is_final)
+        untold = watch.untold()
     except LockstepError as error:
         raise pytest.fail.Exception(f"{name} could not be checked: {error}", pytrace=False) from None
     advice = "a test that expects that calls wait() in its body, or remove()"
@@ -261,7 +261,7 @@ def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
             vars(case).pop("_callTearDown", None)
     try:
         if watches.all:
-            _judge_all(item, is_final=False)
+            _judge_all(item)
     except BaseException as finding:
         item.stash[_FINDING] = finding
         raise

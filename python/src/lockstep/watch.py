@@ -25,7 +25,8 @@ class Findings:
         # What came after the verdict does not count against a pass.
         unchecked = None if record["outcome"] == "pass" else record.get("first_unchecked")
         firsts = (unchecked, record.get("first_failure"), record.get("first_missed_fault"))
-        reasons = [*(first[1] for first in firsts if first), record["reason"]]
+        self.crash_loop: str | None = record.get("crash_loop")
+        reasons = [*(first[1] for first in firsts if first), self.crash_loop, record["reason"]]
         self.reasons: list[str] = [reason for reason in reasons if reason is not None]
         """Why it has not passed, or will not."""
         crash = None if record["outcome"] == "pass" else record.get("last_crash")
@@ -43,11 +44,10 @@ class Watch:
         """``read`` gives the record, and with ``is_last`` the one to judge by. Another cluster answers for ``past``."""
         self.id = id
         self.is_over = False
-        self.awaits_recovery = False
-        """The check after the test's body has left that to a later one, which no removal spares it."""
         self.failed_in_body = False
         """It had gone wrong before a clean-up that comes ahead of its check, so no removal spares it that either."""
         self._read, self._past = read, past
+        self._has_looked_for_loop = False
         self._last: Findings | LockstepError | None = None
         self.copies: dict[str, Findings] = {}
         """For each copy, or copy of a copy: what had gone wrong in the cluster when their pasts parted."""
@@ -79,14 +79,6 @@ class Watch:
                 found = self._less_told(self._kept() or Findings(self._read()))
                 self.failed_in_body = bool(found.broken or found.reasons)
 
-    def await_recovery(self) -> None:
-        """Makes a check that was put off, before a teardown goes on to stop things. Only a failure is kept."""
-        if self.awaits_recovery:
-            with contextlib.suppress(LockstepError):
-                found = self.untold(is_final=True)
-                self.awaits_recovery = bool(found.reasons)
-                self._last = found if found.reasons else self._last
-
     def take_in(self, childs: "Watch") -> None:
         """A forked process has removed the cluster."""
         self._last, self.is_over = self._last or childs._last, self.is_over or childs.is_over
@@ -99,11 +91,13 @@ class Watch:
             raise self._last
         return copy.copy(self._last)
 
-    def untold(self, *, is_final: bool) -> Findings:
-        if (found := self._kept()) is None:
-            record = self._read(is_last=True, may_put_off=not is_final)
-            found, self.awaits_recovery = Findings(record), bool(record.get("unrecovered"))
-        return self._less_told(found)
+    def untold(self) -> Findings:
+        """Only the first check looks for a crash loop, since a teardown may well stop a service's server."""
+        found = self._less_told(self._kept() or Findings(self._read(is_last=True)))
+        if self._has_looked_for_loop:
+            found.reasons = [reason for reason in found.reasons if reason != found.crash_loop]
+        self._has_looked_for_loop = True
+        return found
 
     def _less_told(self, found: Findings) -> Findings:
         if self._past and self._past.is_unknown and found.reasons[:1] == self._past.reasons[:1]:

@@ -101,7 +101,7 @@ impl Episode {
         !self.after_setup && self.fork_at_ns.is_some_and(|fork_ns| member.start_ns >= fork_ns)
     }
 
-    /// A service has recovered once it has run for this long. Nothing else before a run's end depends on its limit.
+    /// The end of a `duration` waits until a service has run for this long since an error. Nothing else before a run's end depends on its limit.
     pub fn recovery_ns(&self) -> u64 {
         (self.limit_ns / 8).min(60_000_000_000)
     }

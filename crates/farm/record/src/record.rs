@@ -127,9 +127,9 @@ pub struct Record {
     /// What its faults went without by the verdict, waived or not. Results of 9b1f49ad and earlier do not say.
     #[serde(default)]
     pub unmet_needs: Option<Vec<crate::UnmetNeed>>,
-    /// Until it ends, a service that has exited with an error and has yet to recover, and the lines that undo the faults.
+    /// Until it ends, why it could not pass now, if a service is in a crash loop.
     #[serde(default)]
-    pub unrecovered: Option<(String, Vec<String>)>,
+    pub crash_loop: Option<String>,
     /// When a member first gave up an assertion or a history that could not be checked, and why. Its outcome may not show that.
     #[serde(default)]
     pub first_unchecked: Option<(u64, String)>,
@@ -386,7 +386,7 @@ impl Record {
         self.last_crash = self.last_crash.max(other.last_crash);
         self.first_missed_fault = self.first_missed_fault.into_iter().chain(other.first_missed_fault).min();
         self.unmet_needs = self.unmet_needs.zip(other.unmet_needs).map(|(own, its)| crate::UnmetNeed::join(own, its));
-        self.unrecovered = self.unrecovered.or(other.unrecovered);
+        self.crash_loop = self.crash_loop.or(other.crash_loop);
         self.first_unchecked = self.first_unchecked.into_iter().chain(other.first_unchecked).min();
         self.forced |= other.forced;
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();

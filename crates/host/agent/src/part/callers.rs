@@ -379,7 +379,7 @@ impl Callers {
                 let mut record = books.write_out_if_cheap().map(|()| books.snapshot())?;
                 record.first_failure = books.world.first_failure();
                 record.first_missed_fault = books.world.first_missed_fault(clock_ns);
-                record.unrecovered = books.world.failing_service();
+                record.crash_loop = books.world.crash_loop();
                 record.first_unchecked = books.world.first_unchecked(clock_ns);
                 Ok(Answer::Record(Box::new(record)))
             }

@@ -374,6 +374,9 @@ impl World {
         if self.is_absent(member) != was_absent {
             self.tell_of_absence(member, now_ns);
         }
+        if !ended.is_empty() {
+            self.note_release(member, now_ns);
+        }
         ended.iter().for_each(|stop| self.note_ended(&stop.action, now_ns));
         ended
     }

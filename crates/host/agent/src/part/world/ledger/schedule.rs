@@ -1,20 +1,18 @@
 //! What must have come before the verdict: each fork and planned fault, each member's start, the tests, and recoveries.
 
 use super::{
-    super::life::{Author, Command, Machine},
+    super::life::{Author, Command, Life, Machine},
     Waiver, World, cause_of, debt,
 };
 use lockstep_episode::{Fault, units::format_duration};
 use lockstep_record::{Cause, pending::Claim};
 
 impl World {
-    pub(super) fn debts_of_schedule(&self, done_ns: u64) -> impl Iterator<Item = Claim> {
+    pub(in super::super) fn debts_of_schedule(&self, done_ns: u64) -> impl Iterator<Item = Claim> {
         let starts = (0..self.lives.len() as u16).filter_map(move |member| self.debt_of_start(member, done_ns));
         let tests = self.unrun_tests().map(|(why, is_by_draw)| debt(cause_of(is_by_draw, Cause::Unchecked), why));
-        let recovery = self.first_unrecovered().map(|member| {
-            let name = &self.plan.names[usize::from(member)];
-            debt(Cause::Unchecked, format!("{name} had exited with an error, and had not recovered: raise `limit`"))
-        });
+        let has_met_draw = self.lives.iter().any(Life::has_met_draw);
+        let recovery = self.crash_loop().map(|why| debt(cause_of(has_met_draw, Cause::Unchecked), why));
         let of_services = tests.into_iter().chain(recovery).filter(|_| self.waiver_of_format().is_none());
         self.debt_of_forks(done_ns)
             .into_iter()
@@ -62,28 +60,16 @@ impl World {
         Some(self.came_before(&what, advice, *drawn))
     }
 
-    /// Whether a member that had been launched by the verdict owes its start.
-    pub(in super::super) fn is_owed_a_start(&self) -> bool {
-        let owes =
-            |member, done_ns| self.life(member).has_launched(done_ns) && self.debt_of_start(member, done_ns).is_some();
-        self.verdict_ns().is_some_and(|done_ns| (0..self.lives.len() as u16).any(|member| owes(member, done_ns)))
-    }
-
     fn debt_of_start(&self, member: u16, done_ns: u64) -> Option<Claim> {
         let (life, spec) = (self.life(member), &self.plan.episode.members[usize::from(member)]);
-        // A run that goes on past its verdict boots those that were off, and starts those that waited.
-        let was_booted_late = self.is_past_verdict()
-            && life.switched_ns() >= done_ns
-            && life.restart_ns(0).is_some_and(|at_ns| at_ns >= done_ns);
-        let is_kept_off = matches!(life.machine(), Machine::Off { by } if by > Author::Draw)
-            || was_booted_late && !life.has_met_draw();
+        let is_kept_off = matches!(life.machine(), Machine::Off { by } if by > Author::Draw);
         let was_held = life.command() == Command::Held
             || spec.dependencies().next().is_some() && spec.start_ns <= done_ns && !life.has_launched(done_ns);
         let waiver = self.waiver_of_format().or(is_kept_off.then_some(Waiver::KeptOff));
         if spec.verdict || self.has_started(member, done_ns) && !life.is_frozen_since_launch() || waiver.is_some() {
             return None;
         }
-        let why = if life.is_down() || was_booted_late {
+        let why = if life.is_down() {
             "a fault held it: undo that sooner".to_owned()
         } else if was_held {
             "it waited for its `depends_on`: make the verdict service depend on it".to_owned()
@@ -92,8 +78,8 @@ impl World {
         } else {
             format!("its `start` is {}: start it sooner, or make the run longer", format_duration(spec.start_ns))
         };
-        let is_by_draw = (life.is_down() || was_booted_late) && life.has_met_draw()
-            || was_held && self.lives.iter().any(|life| life.has_met_draw());
+        let is_by_draw =
+            life.is_down() && life.has_met_draw() || was_held && self.lives.iter().any(|life| life.has_met_draw());
         let reason = format!("the verdict came before {} had started, since {why}", spec.name);
         let cause = if spec.start_ns > done_ns { Cause::Early } else { Cause::Unchecked };
         Some(debt(cause_of(is_by_draw, cause), reason))

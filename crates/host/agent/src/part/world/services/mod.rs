@@ -3,6 +3,7 @@
 //! Members' [`News`] reaches all parts at one stop, so each part keeps the same state here, and tells only its own members.
 
 mod boot;
+mod crash_loop;
 mod names;
 mod quiet;
 mod recovery;
@@ -30,8 +31,6 @@ pub struct Services {
     quiet: quiet::Quiet,
     /// When a fault last began or ended.
     last_fault_ns: u64,
-    /// The run has gone on past its verdict, for a service to recover.
-    is_past_verdict: bool,
     /// Every command had ended before the `duration` was over.
     pub has_ended_early: bool,
 }
@@ -126,7 +125,9 @@ impl World {
             self.start_services(now_ns);
             self.await_setup(now_ns);
             self.run_tests(now_ns);
-            self.go_past_verdict();
+            if self.goes_on_for_its_format() {
+                self.services.quiet.last_for_good();
+            }
         }
     }
 

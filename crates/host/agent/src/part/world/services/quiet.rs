@@ -1,9 +1,10 @@
 //! Quiet spells, in which every fault is undone and planned ones are left out.
 
 use super::{
-    super::life::{Author, Command, Life, Origin},
+    super::life::{Author, Command, Life},
     World,
 };
+use lockstep_device::NEVER;
 use lockstep_episode::{Action, Fault, Signal};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,12 @@ pub struct Quiet {
 impl Quiet {
     pub fn extend_to(&mut self, until_ns: u64) {
         (self.until_ns, self.is_new) = (self.until_ns.max(until_ns), true);
+    }
+
+    pub fn last_for_good(&mut self) {
+        if self.until_ns != NEVER {
+            self.extend_to(NEVER);
+        }
     }
 
     /// The end that a later signal brings is not a spell's to undo.
@@ -37,13 +44,6 @@ impl World {
         all.filter(move |(_, (life, spec))| is_ended(life) && !spec.verdict).map(|(member, _)| member)
     }
 
-    /// No verdict member is started again once the checks are over.
-    pub(super) fn faults_to_undo(&self, is_past_verdict: bool) -> impl Iterator<Item = (&Action, Origin)> {
-        let is_judge = |member: u16| self.plan.episode.members[usize::from(member)].verdict;
-        self.faults_in_force()
-            .filter(move |(it, _)| !(is_past_verdict && it.stops_or_starts() && it.member().is_some_and(is_judge)))
-    }
-
     /// What the caller must apply, if a quiet spell has just begun, or an earlier signal has taken effect in one.
     pub fn take_undoings(&mut self) -> Vec<Action> {
         if !std::mem::take(&mut self.services.quiet.is_new) {
@@ -55,7 +55,7 @@ impl World {
         }
         let ending = (0..).zip(&self.lives).filter(|(_, life)| life.is_running() && life.signaller() != Author::Itself);
         self.services.quiet.ending = ending.map(|(member, _)| member).collect();
-        let (plan, lasting) = (self.plan.clone(), self.faults_to_undo(self.services.is_past_verdict));
+        let (plan, lasting) = (self.plan.clone(), self.faults_in_force());
         let mut undoings = Vec::new();
         for (fault, origin) in Vec::from_iter(lasting.map(|(fault, origin)| (fault.clone(), origin))) {
             if self.services.tests.forbid_faults() {

@@ -1,44 +1,50 @@
-//! A restart policy excuses a service's error only if the service then recovers.
+//! A restart policy excuses a service's errors unless it is in a [crash loop](super::crash_loop).
 
 use super::{
-    super::{
-        life::{Author, Machine},
-        verdict::Failure,
-    },
+    super::life::{Author, Command, Life, Machine},
     World,
+    crash_loop::{Error, Row, Standing},
 };
 use lockstep_device::NEVER;
 use lockstep_episode::Action;
-use lockstep_record::Cause;
 use serde::{Deserialize, Serialize};
-
-/// Twice this fits in the five minutes for which the pytest plugin awaits a recovery.
-const LONGEST_DISTURBED_NS: u64 = 120_000_000_000;
 
 /// A service's exits with errors.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Errors {
-    /// Until it has recovered: when the first came, and the code of the last.
-    failing: Option<(u64, i32)>,
-    /// How long it must run for that, or 0 once it has.
-    needed_ns: u64,
-    /// Its two longest runs that ended in an error with no new fault to blame, the longer first.
-    longest_ns: [u64; 2],
+    row: Row,
+    last_code: i32,
+    /// Until a run has lasted this long, the end of a `duration` waits to see whether a loop comes of the last.
+    watch_ns: Option<u64>,
+    /// When a fault last let go of its processes.
+    released_ns: u64,
 }
 
 impl Errors {
-    /// When a run that began at this time shows that the service has recovered.
-    pub fn recovery_ns(&self, since_ns: u64) -> u64 {
-        self.failing.map_or(NEVER, |_| since_ns.saturating_add(self.needed_ns))
+    /// From when its present run has lasted. It shows nothing while a fault holds it.
+    fn lasts_from_ns(&self, life: &Life) -> u64 {
+        match life.command() {
+            Command::Running { since_ns } if life.stops().is_empty() => since_ns.max(self.released_ns),
+            _ => NEVER,
+        }
     }
 
-    pub fn recover(&mut self) {
-        (self.failing, self.needed_ns) = (None, 0);
+    /// When its present run will have lasted for long enough to change anything.
+    pub fn due_ns(&self, life: &Life) -> u64 {
+        let needed_ns = (self.row.errors() > 0).then(|| self.row.sound_run_ns()).into_iter().chain(self.watch_ns).min();
+        needed_ns.map_or(NEVER, |needed_ns| self.lasts_from_ns(life).saturating_add(needed_ns))
     }
 
-    /// Nothing starts it again, so its exit is judged by itself.
-    pub fn give_up(&mut self) {
-        self.failing = None;
+    pub fn note_time(&mut self, life: &Life, now_ns: u64) {
+        if let Some(ran_ns) = now_ns.checked_sub(self.lasts_from_ns(life)) {
+            self.row.note_lasting(ran_ns);
+            self.watch_ns.take_if(|watch_ns| *watch_ns <= ran_ns);
+        }
+    }
+
+    pub fn note_success(&mut self) {
+        self.row.end();
+        self.watch_ns = None;
     }
 }
 
@@ -48,94 +54,68 @@ impl World {
         self.services.quiet.note_fault(action);
     }
 
-    fn is_disturbed(&self) -> bool {
-        self.faults_in_force().next().is_some() || self.ended_by_signals().next().is_some()
+    pub(in super::super) fn note_release(&mut self, member: u16, now_ns: u64) {
+        if let Some(state) = self.services.states.get_mut(usize::from(member)) {
+            state.errors.released_ns = now_ns;
+        }
     }
 
-    /// A run of a service has ended in an error. One that has done so twice must outlast such runs, however slow its loop is.
-    pub(super) fn note_error(&mut self, member: u16, code: i32, [start_ns, now_ns]: [u64; 2]) {
-        if self.services.is_past_verdict && self.services.states[usize::from(member)].errors.failing.is_none() {
-            return;
+    pub(super) fn note_error(&mut self, member: u16, code: i32, [start_ns, end_ns]: [u64; 2]) {
+        let is_disturbed = self.faults_in_force().next().is_some() || self.ended_by_signals().next().is_some();
+        let is_calm = !is_disturbed && self.setup_ns().or(self.verdict_ns()).is_some();
+        let Errors { row, last_code, watch_ns, .. } = &mut self.services.states[usize::from(member)].errors;
+        row.note_error(Error { start_ns, end_ns, last_fault_ns: self.services.last_fault_ns, is_calm });
+        // One error says nothing of a loop's pace.
+        let pace_ns = if row.errors() > 1 { row.sound_run_ns() } else { 0 };
+        (*last_code, *watch_ns) = (code, Some(pace_ns.max(self.plan.episode.recovery_ns())));
+        if row.standing() == Standing::Failed {
+            self.fail_for_loops(end_ns);
         }
-        // A standing fault may be to blame, but it is undone in the end. So that costs only time, if the run was short.
-        let is_short = now_ns.saturating_sub(start_ns) <= (self.plan.episode.limit_ns / 16).min(LONGEST_DISTURBED_NS);
-        let is_its_own = self.services.last_fault_ns <= start_ns && (is_short || !self.is_disturbed());
-        let (sound_ns, errors) =
-            (self.plan.episode.recovery_ns(), &mut self.services.states[usize::from(member)].errors);
-        if is_its_own {
-            let ([longest_ns, second_ns], ran_ns) = (errors.longest_ns, now_ns.saturating_sub(start_ns));
-            errors.longest_ns = [longest_ns.max(ran_ns), longest_ns.min(ran_ns).max(second_ns)];
-        }
-        let since_ns = errors.failing.map_or(now_ns, |(since_ns, _)| since_ns);
-        (errors.failing, errors.needed_ns) =
-            (Some((since_ns, code)), sound_ns.max(errors.longest_ns[1].saturating_mul(2)));
-        self.judge_loop(since_ns, now_ns);
     }
 
-    /// A service that has been failing since a time has failed again. Set-up and faults excuse that, also for a while after
-    /// their end, since clients exit while their servers are away.
-    fn judge_loop(&mut self, since_ns: u64, now_ns: u64) {
+    /// The culprit is one that depends on no other that loops, since clients exit while their servers are away.
+    fn fail_for_loops(&mut self, now_ns: u64) {
         let plan = self.plan.clone();
-        let setup_ns = self.setup_ns().into_iter().chain(self.verdict_ns()).fold(NEVER, u64::min);
-        let calm_ns = since_ns.max(self.services.last_fault_ns).max(setup_ns);
-        if self.is_disturbed() || now_ns < calm_ns.saturating_add(2 * self.plan.episode.recovery_ns()) {
-            return;
-        }
-        let failing = Vec::from_iter(
-            self.unrecovered().map(|(index, code)| (index, &plan.episode.members[usize::from(index)], code)),
+        let looping = Vec::from_iter(
+            self.looping().map(|(index, errors)| (index, &plan.episode.members[usize::from(index)], errors.last_code)),
         );
-        let is_failing = |name: &String| failing.iter().any(|(_, spec, _)| spec.name == *name);
-        let first = failing.iter().min_by_key(|(_, spec, _)| spec.dependencies().any(|(name, _)| is_failing(name)));
-        let said = failing.iter().map(|(_, spec, code)| format!("{} keeps exiting with {code}", spec.name));
+        let is_looping = |name: &String| looping.iter().any(|(_, spec, _)| spec.name == *name);
+        let first = looping.iter().min_by_key(|(_, spec, _)| spec.dependencies().any(|(name, _)| is_looping(name)));
+        let said = looping.iter().map(|(_, spec, code)| format!("{} keeps exiting with {code}", spec.name));
         if let Some((culprit, ..)) = first {
             self.fail_everywhere(*culprit, now_ns, Vec::from_iter(said).join(", and "));
         }
     }
 
-    /// Each with its last exit code. Nothing would boot one that has switched itself off.
-    fn unrecovered(&self) -> impl Iterator<Item = (u16, i32)> {
-        let failing =
-            (0..).zip(&self.services.states).filter_map(|(index, state)| Some((index, state.errors.failing?.1)));
-        failing.filter(|(index, _)| self.life(*index).machine() != Machine::Off { by: Author::Itself })
+    fn errors(&self) -> impl Iterator<Item = (u16, &Errors)> {
+        (0..).zip(self.services.states.iter().map(|state| &state.errors))
     }
 
-    /// A run does not end while there is one.
-    pub(in super::super) fn first_unrecovered(&self) -> Option<u16> {
-        self.unrecovered().next().map(|(index, _)| index)
+    fn looping(&self) -> impl Iterator<Item = (u16, &Errors)> {
+        self.errors().filter(|(_, errors)| errors.row.standing() > Standing::Sound)
     }
 
-    /// The name of such a one, and the lines that undo all that may keep it from recovering.
-    pub fn failing_service(&self) -> Option<(String, Vec<String>)> {
-        let (member, plan) = (self.first_unrecovered()?, &self.plan);
-        let undoings = self.faults_to_undo(true).filter_map(|(fault, _)| fault.undoing(plan.episode.latency_ns));
-        let undoings = undoings.chain(self.ended_by_signals().map(|member| Action::Relaunch { member }));
-        Some((plan.names[usize::from(member)].clone(), undoings.map(|it| it.to_line(&plan.names)).collect()))
+    /// Why a verdict that came now would be no pass, if a service is looping.
+    pub fn crash_loop(&self) -> Option<String> {
+        let (member, Errors { row, last_code, .. }) = self.looping().next()?;
+        Some(format!(
+            "{} keeps exiting with {last_code}, and had done so {} times in a row at the end: \
+            make the run last until it has recovered, or give it `may_crash = true`",
+            self.plan.names[usize::from(member)],
+            row.errors()
+        ))
     }
 
-    /// Whether a run goes on after its checks have passed. One that cannot pass does not, lest a late start count.
-    pub(in super::super) fn awaits_recovery(&self) -> bool {
-        self.first_unrecovered().is_some()
-            && !self.plan.episode.predates(4)
-            && (self.services.is_past_verdict || !self.is_owed_a_start())
+    /// The end of a `duration` waits while there is one. Nothing would boot one that has switched itself off.
+    pub(super) fn first_unrecovered(&self) -> Option<u16> {
+        let mut watched = self.errors().filter(|(_, errors)| errors.watch_ns.is_some()).map(|(member, _)| member);
+        watched.find(|member| self.life(*member).machine() != Machine::Off { by: Author::Itself })
     }
 
-    /// A run that goes on for a recovery judges only the exits of services that have not recovered. The end of the tests, or
-    /// the undoing of their faults, may well end others.
-    pub(in super::super) fn comes_too_late(&self, Failure { at_ns, member, cause, .. }: &Failure) -> bool {
-        self.services.is_past_verdict
-            && *cause == Cause::Exited
-            && self.services.states[usize::from(*member)].errors.needed_ns == 0
-            && self.verdict_ns().is_some_and(|verdict_ns| verdict_ns < *at_ns)
-    }
-
-    pub(in super::super) fn is_past_verdict(&self) -> bool {
-        self.services.is_past_verdict
-    }
-
-    pub(super) fn go_past_verdict(&mut self) {
-        if !self.services.is_past_verdict && self.awaits_recovery() && self.verdict_ns().is_some() {
-            self.services.is_past_verdict = true;
-            self.services.quiet.extend_to(NEVER);
-        }
+    /// Format 4 judged a loop only with the faults undone. So a run that was stored in it goes on, if a loop is all that it owes.
+    pub(in super::super) fn goes_on_for_its_format(&self) -> bool {
+        self.plan.episode.upgraded_from == Some(4)
+            && self.looping().next().is_some()
+            && self.verdict_ns().is_some_and(|done_ns| self.debts_of_schedule(done_ns).count() == 1)
     }
 }

@@ -63,7 +63,7 @@ impl State {
     /// When it is started again, or has recovered.
     pub fn due_ns(&self, life: &Life) -> u64 {
         match life.command() {
-            Command::Running { since_ns } => self.errors.recovery_ns(since_ns),
+            Command::Running { .. } => self.errors.due_ns(life),
             Command::Restarting { at_ns } if life.shutdown().is_none() => at_ns,
             _ => NEVER,
         }
@@ -128,11 +128,11 @@ impl World {
             (self.will_restart(member, code), self.plan.episode.members[usize::from(member)].may_crash);
         let state = self.services.states.get_mut(usize::from(member))?;
         state.ran_ns = [since_ns, now_ns];
+        state.errors.note_time(&self.lives[usize::from(member)], now_ns);
         if code == 0 && !by_fault {
-            state.errors.recover();
+            state.errors.note_success();
         }
         if !restarts {
-            state.errors.give_up();
             state.has_started = true;
             return None;
         }
@@ -191,8 +191,8 @@ impl World {
             let (life, state) = (&self.lives[usize::from(member)], &mut self.services.states[usize::from(member)]);
             let is_due = match life.command() {
                 Command::Held => self.await_dependencies(member),
-                Command::Running { .. } if state.due_ns(life) <= now_ns => {
-                    state.errors.recover();
+                Command::Running { .. } => {
+                    state.errors.note_time(life, now_ns);
                     continue;
                 }
                 _ => Ok(state.due_ns(life) <= now_ns),
