@@ -1,6 +1,9 @@
 //! The moment at which set-up is complete, and the faults, forks and pauses that count from it.
 
-use super::World;
+use super::{
+    super::life::{Author, Machine},
+    World,
+};
 use lockstep_device::{NEVER, ToGuest};
 use lockstep_episode::{Episode, units::format_duration};
 use lockstep_record::EventKind;
@@ -51,9 +54,12 @@ impl World {
         }
     }
 
-    /// `setup_wait` begins once there is none.
+    /// `setup_wait` begins once there is none, and then goes on whatever faults boot.
     fn first_awaited_start(&self) -> Option<usize> {
-        self.services.states.iter().position(|state| !state.has_started())
+        let mut members = self.services.states.iter().zip(&self.lives);
+        let is_kept_off = |machine| matches!(machine, Machine::Off { by } if by != Author::Itself);
+        let awaited = members.position(|(state, life)| !state.has_started() && !is_kept_off(life.machine()));
+        awaited.filter(|_| self.services.setup.given_up_ns.is_none())
     }
 
     /// The cluster time from which the episode's own times count.
