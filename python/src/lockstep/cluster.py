@@ -286,11 +286,11 @@ class Cluster:
     def restart(self, member: str, *, lose_unsynced: bool | None = None, optional: bool = False) -> float:
         return self.fault(_keys(restart=member, lose_unsynced=lose_unsynced), optional=optional)
 
-    def shutdown(self, member: str, *, grace: float = 90, optional: bool = False) -> float:
-        """Begins a graceful stop. Processes get ``TERM``, and are killed after ``grace`` seconds."""
+    def shutdown(self, member: str, *, grace: float | None = None, optional: bool = False) -> float:
+        """Begins a graceful stop. Processes are killed after ``grace`` seconds: by default 90, or as in Docker."""
         return self.fault(_keys(shutdown=member, grace=_duration(grace)), optional=optional)
 
-    def reboot(self, member: str, *, grace: float = 90, optional: bool = False) -> float:
+    def reboot(self, member: str, *, grace: float | None = None, optional: bool = False) -> float:
         """A ``shutdown`` if the member is on, and a boot once it is off."""
         return self.fault(_keys(reboot=member, grace=_duration(grace)), optional=optional)
 
@@ -643,5 +643,5 @@ def _keys(**values: object) -> str:
     return ", ".join(pairs).replace("\x7f", "\\u007f")
 
 
-def _duration(seconds: float) -> str:
-    return f"{nanoseconds(seconds)}ns"
+def _duration(seconds: float | None) -> str | None:
+    return None if seconds is None else f"{nanoseconds(seconds)}ns"

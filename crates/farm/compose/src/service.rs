@@ -8,7 +8,8 @@ use crate::{
     variables::{self, Values},
 };
 use lockstep_episode::{
-    FaultClass, HealthCheck, Hook, Member, Readiness, ResourceLimit, Restart, Service, limits, plain_path, suggest,
+    FaultClass, HealthCheck, Hook, Member, Readiness, ResourceLimit, Restart, Service, Signal, limits, plain_path,
+    suggest,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -73,6 +74,8 @@ impl Project {
             optional_dependencies,
             health_check: keys.or_default("healthcheck", health_check)?,
             restart,
+            stop_signal: keys.or_default("stop_signal", stop_signal)?,
+            stop_grace_ns: keys.read("stop_grace_period", Node::duration_ns)?,
             is_built,
             replaces_entrypoint: entrypoint.is_some(),
             unset_env,
@@ -258,6 +261,11 @@ fn health_check(node: &Node) -> Result<HealthCheck> {
         retries: keys.or_default("retries", |retries| retries.parse::<u32>("a number of retries"))?.into(),
     };
     keys.finish().map(|()| check)
+}
+
+fn stop_signal(node: &Node) -> Result<Option<u8>> {
+    let number = Some(node.string()?).filter(|text| !text.is_empty()).map(|text| Signal::read_stop_signal(&text));
+    number.transpose().map_err(|why| node.error(why, "use a name such as SIGTERM, SIGINT or SIGQUIT"))
 }
 
 fn limit((name, node): (&String, &Node)) -> Result<ResourceLimit> {

@@ -36,6 +36,10 @@ pub struct Service {
     pub optional_dependencies: BTreeSet<String>,
     pub health_check: HealthCheck,
     pub restart: Restart,
+    /// The number of the signal that a shutdown gives its first process. Without it, that of its image or `TERM`.
+    pub stop_signal: Option<u8>,
+    /// The `grace` of a shutdown that names none. Without it, 10 s.
+    pub stop_grace_ns: Option<u64>,
     /// Its image is the user's to build, so no registry is asked for it.
     pub is_built: bool,
     /// Otherwise the member's command takes the place of only the image's `Cmd`.
@@ -343,6 +347,9 @@ impl Service {
         require!(fits, "service", "the `hostname` of `{name}` is empty or too long", "use 1 to 64 bytes");
         let are_known = self.dropped_capabilities.iter().all(|number| *number < 64);
         require!(are_known, "service", "`{name}` drops a capability that Linux lacks", "use numbers below 64");
+        let is_signal = self.stop_signal.is_none_or(|number| (1..=crate::signal::LAST).contains(&number));
+        require!(is_signal, "service", "the `stop_signal` of `{name}` is no signal", "use a number from 1 to 64");
+        check_duration("stop_grace_period", self.stop_grace_ns.unwrap_or(0))?;
         let is_limit = |it: &ResourceLimit| it.resource < 16 && it.soft.cast_unsigned() <= it.hard.cast_unsigned();
         let are_limits = self.limits.iter().all(is_limit);
         require!(

@@ -10,6 +10,10 @@ const NAMES: [&str; 31] = [
     "PWR", "SYS",
 ];
 
+/// The real-time signals, as glibc and Docker number them.
+const RTMIN: u8 = 34;
+pub const LAST: u8 = 64;
+
 /// A signal's name without `SIG`, such as `KILL`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
@@ -25,6 +29,20 @@ impl Signal {
     /// It is `STOP` or `CONT`, which end nothing.
     pub fn only_pauses(self) -> bool {
         [Self::STOP, Self::CONT].contains(&self)
+    }
+
+    /// The number of a container's stop signal, which may also be a real-time one, as systemd's `SIGRTMIN+3` is.
+    pub fn read_stop_signal(text: &str) -> Result<u8, String> {
+        let upper = text.to_ascii_uppercase();
+        let name = upper.trim_start_matches("SIG");
+        let from =
+            |base: u8, rest: &str| base.checked_add_signed(if rest.is_empty() { 0 } else { rest.parse().ok()? });
+        let real_time = match name.split_at_checked(5) {
+            Some(("RTMIN", rest)) => from(RTMIN, rest),
+            Some(("RTMAX", rest)) => from(LAST, rest),
+            _ => text.parse().ok(),
+        };
+        real_time.filter(|number| (RTMIN..=LAST).contains(number)).map_or_else(|| text.parse().map(Self::number), Ok)
     }
 
     /// Its number on Linux.
@@ -72,6 +90,13 @@ impl fmt::Display for Signal {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stop_signal_may_be_a_real_time_one() {
+        let read = ["SIGQUIT", "int", "15", "SIGRTMIN+3", "RTMIN", "SIGRTMAX-1", "37"].map(Signal::read_stop_signal);
+        assert_eq!(read, [3, 2, 15, 37, 34, 63, 37].map(Ok));
+        assert!(["", "0", "65", "RTMIN-1", "RTMAX+1", "HALT"].iter().all(|it| Signal::read_stop_signal(it).is_err()));
+    }
 
     #[test]
     fn a_signal_is_read_however_kill_would_take_it() {

@@ -25,7 +25,7 @@ pub struct Sweep {
     /// The least and most size of a step of the date. Without it, that is `lasting_ns`.
     #[serde(default)]
     pub step_ns: Option<[u64; 2]>,
-    /// That of shutdowns and reboots. Without it, 90 s.
+    /// That of shutdowns and reboots. Without it, each member's default.
     #[serde(default)]
     pub grace_ns: Option<u64>,
     /// How many faults a branch gets. Without it a sweep's gets one, and a search chooses.

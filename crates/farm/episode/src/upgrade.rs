@@ -1,6 +1,6 @@
 //! Reading episodes of earlier format versions, wherever they are stored.
 
-use crate::{Action, Branch, Episode, FORMAT_VERSION, FaultLine, InForce, Member};
+use crate::{Action, Branch, Episode, FORMAT_VERSION, FaultLine, InForce, Member, fault::shutdown::MACHINE_GRACE_NS};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 impl Serialize for Episode {
@@ -68,6 +68,7 @@ impl Episode {
             self.upgrade_from_version_3();
         }
         if (2..FORMAT_VERSION).contains(&version) {
+            self.forget_default_graces();
             (self.version, self.upgraded_from) = (FORMAT_VERSION, self.upgraded_from.or(Some(version)));
         }
     }
@@ -94,8 +95,10 @@ impl Episode {
         for fault in self.branches.iter_mut().flat_map(|branch| &mut branch.faults).chain(&mut self.faults) {
             (fault.drawn, fault.overlap) = (false, None);
         }
+        self.forget_default_graces();
         for service in self.members.iter_mut().flat_map(|member| &mut member.service) {
             (service.optional_dependencies, service.unset_env, service.owners) = Default::default();
+            (service.stop_signal, service.stop_grace_ns) = (None, None);
             service.networks.iter_mut().for_each(|attachment| attachment.names.sort());
             service.post_start.iter_mut().for_each(|hook| hook.is_privileged = false);
             for mount in &mut service.mounts {
@@ -112,6 +115,15 @@ impl Episode {
                 if let Err(place) = attachment.names.binary_search(&alias) {
                     attachment.names.insert(place, alias.clone());
                 }
+            }
+        }
+    }
+
+    /// Before version 5 the default was spelled out, but not in files.
+    fn forget_default_graces(&mut self) {
+        for fault in self.branches.iter_mut().flat_map(|branch| &mut branch.faults).chain(&mut self.faults) {
+            if let Action::Shutdown(shutdown) = &mut fault.action {
+                shutdown.grace_ns.take_if(|grace_ns| *grace_ns == MACHINE_GRACE_NS);
             }
         }
     }

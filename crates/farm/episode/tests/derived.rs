@@ -49,11 +49,8 @@ fn action() -> impl Strategy<Value = Action> {
             drift
         })),
         member().prop_map(|member| Action::Wipe(Wipe { member })),
-        (member(), ns(), any::<bool>()).prop_map(|(member, grace_ns, reboots)| Action::Shutdown(Shutdown {
-            member,
-            grace_ns,
-            reboots
-        })),
+        (member(), proptest::option::of(ns()), any::<bool>())
+            .prop_map(|(member, grace_ns, reboots)| Action::Shutdown(Shutdown { member, grace_ns, reboots })),
         ("/[a*{}\"']{1,4}", 0..3u32, 1..1u64 << 40, any::<Option<u32>>()).prop_map(|(path, bits, bytes, seed)| {
             let (cut_bytes, offset) = (if bits == 0 { bytes } else { 0 }, (bits == 1).then_some(bytes));
             Action::Corrupt(Corrupt { member: 1, path, bits, cut_bytes, offset, seed })

@@ -81,7 +81,7 @@ pub fn is_harsher(before: &[Span], after: &[Span], latency_ns: u64) -> bool {
 /// How long processes may take to stop, if it only asks them to.
 fn grace_ns(action: &Action) -> Option<u64> {
     match action {
-        Action::Shutdown(shutdown) => Some(shutdown.grace_ns),
+        Action::Shutdown(shutdown) => Some(shutdown.grace_ns.unwrap_or(u64::MAX)),
         Action::Signal(it) => (![Signal::KILL, Signal::STOP, Signal::CONT].contains(&it.signal)).then_some(u64::MAX),
         _ => None,
     }

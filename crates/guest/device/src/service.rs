@@ -30,6 +30,8 @@ pub struct Service {
     pub limits: Vec<(u32, [u64; 2])>,
     pub stdin_open: bool,
     pub health_check: Option<HealthCheck>,
+    /// A shutdown sends this to its command's first process alone, and ends the others with that one.
+    pub stop_signal: Option<u8>,
     pub post_start: Vec<(Vec<String>, Overrides)>,
     /// Its command waits for a [`Start`](crate::ToGuest::Start).
     pub is_held: bool,

@@ -34,6 +34,13 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
         let entrypoint = settings.entrypoint().clone().filter(|words| *words != [""]);
         if let Some(service) = &mut member.service {
             service.health_check = service.health_check.or(&health_check.unwrap_or_default().into());
+            if let Some(name) =
+                settings.stop_signal().as_ref().filter(|it| !it.is_empty() && service.stop_signal.is_none())
+            {
+                let unknown =
+                    |why| invalid(format!("the `StopSignal` of the image of {} cannot be used: {why}", member.name));
+                service.stop_signal = Some(lockstep_episode::Signal::read_stop_signal(name).map_err(unknown)?);
+            }
             let entrypoint = entrypoint.filter(|_| !std::mem::replace(&mut service.replaces_entrypoint, true));
             let arguments = Some(member.command.clone()).filter(|own| !own.is_empty()).or(settings.cmd().clone());
             member.command = [entrypoint, arguments].into_iter().flatten().flatten().collect();

@@ -2,7 +2,7 @@
 
 use super::{Action, Kind, Target};
 use crate::{
-    Invalid, SweepAction,
+    Episode, Invalid, Service, SweepAction,
     file::{FaultTable, Keys, Names, Problem},
     sweep::Draw,
     units::format_duration,
@@ -11,7 +11,9 @@ use crate::{
 use serde::{Deserialize, Serialize};
 
 /// What systemd allows a service.
-const DEFAULT_GRACE_NS: u64 = 90_000_000_000;
+pub const MACHINE_GRACE_NS: u64 = 90_000_000_000;
+/// What Docker allows a container.
+const CONTAINER_GRACE_NS: u64 = 10_000_000_000;
 
 /// Asks a member's processes to end, flushes its disk, and powers it off.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,23 +21,34 @@ const DEFAULT_GRACE_NS: u64 = 90_000_000_000;
 #[serde(deny_unknown_fields)]
 pub struct Shutdown {
     pub member: u16,
-    /// Processes that are left after this long are killed.
-    pub grace_ns: u64,
+    /// Processes that are left after this long are killed. Without it, that is 90 s, or a service's `stop_grace_period`.
+    pub grace_ns: Option<u64>,
     /// It boots once it is off.
     pub reboots: bool,
 }
 
 /// The actions of each such key that the table has.
 pub fn read(table: &FaultTable, names: &Names) -> [Option<Result<Vec<Action>, Problem>>; 2] {
-    let grace_ns = table.grace.map_or(DEFAULT_GRACE_NS, |grace| grace.0);
+    let grace_ns = table.grace.map(|grace| grace.0);
     [(&table.shutdown, false), (&table.reboot, true)].map(|(name, reboots)| {
         Some(names.each(name.as_ref()?, |member| Action::Shutdown(Shutdown { member, grace_ns, reboots })))
     })
 }
 
 pub fn draw(Draw { kind, member, sweep, .. }: Draw) -> Action {
-    let grace_ns = sweep.grace_ns.unwrap_or(DEFAULT_GRACE_NS);
-    Action::Shutdown(Shutdown { member, grace_ns, reboots: kind == SweepAction::Reboot })
+    Action::Shutdown(Shutdown { member, grace_ns: sweep.grace_ns, reboots: kind == SweepAction::Reboot })
+}
+
+impl Episode {
+    /// The service that a member is, if it is stopped as Docker does that. Before format 5 each was stopped as a machine.
+    pub fn container(&self, member: u16) -> Option<&Service> {
+        self.members[usize::from(member)].service.as_deref().filter(|_| !self.predates(5))
+    }
+
+    pub fn grace_ns(&self, shutdown: &Shutdown) -> u64 {
+        let of_service = self.container(shutdown.member).map(|it| it.stop_grace_ns.unwrap_or(CONTAINER_GRACE_NS));
+        shutdown.grace_ns.or(of_service).unwrap_or(MACHINE_GRACE_NS)
+    }
 }
 
 impl Kind for Shutdown {
@@ -45,11 +58,11 @@ impl Kind for Shutdown {
 
     fn write(&self, keys: &mut Keys, members: &[String]) {
         keys.set_member(self.name(), self.member, members);
-        keys.set_if(self.grace_ns != DEFAULT_GRACE_NS, "grace", format_duration(self.grace_ns));
+        keys.set_some("grace", self.grace_ns.map(format_duration));
     }
 
     fn check(&self) -> Result<(), Invalid> {
-        check_duration("grace", self.grace_ns)
+        check_duration("grace", self.grace_ns.unwrap_or(0))
     }
 
     fn target(&self) -> Option<Target> {
@@ -57,7 +70,7 @@ impl Kind for Shutdown {
     }
 
     fn undoing(&self, _: u64) -> Option<Action> {
-        (!self.reboots).then_some(Action::Shutdown(Self { reboots: true, grace_ns: DEFAULT_GRACE_NS, ..*self }))
+        (!self.reboots).then_some(Action::Shutdown(Self { reboots: true, grace_ns: None, ..*self }))
     }
 
     fn drawn_as(&self) -> Option<SweepAction> {

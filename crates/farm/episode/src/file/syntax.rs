@@ -236,11 +236,11 @@ pub struct FaultTable {
     pub wipe: Option<At<String>>,
     /// Flip bits in a member's files, or cut one short.
     pub corrupt: Option<CorruptTable>,
-    /// Send this member's processes TERM, wait for their end, flush its disk and power it off.
+    /// Send this member's processes TERM, or stop a service as Docker does. Then flush its disk and power it off.
     pub shutdown: Option<At<String>>,
     /// Shut this member down if it is on, and then boot it.
     pub reboot: Option<At<String>>,
-    /// With `shutdown` or `reboot`, how long processes have before they are killed. Default: 90s.
+    /// With `shutdown` or `reboot`, how long processes have before they are killed. Default: 90s, or a service's `stop_grace_period`.
     pub grace: Option<Duration>,
     /// Step a member's date, or make it drift.
     pub clock: Option<ClockTable>,

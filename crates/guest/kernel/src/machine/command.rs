@@ -57,6 +57,11 @@ pub(super) fn process() -> Option<Rc<process::Process>> {
     process::find(FIRST_PROCESS.get())
 }
 
+/// Its first process, until that ends.
+pub(super) fn running_process() -> Option<Rc<process::Process>> {
+    process().filter(|first| first.is_alive() && first.launch.id() == first.pid)
+}
+
 pub(super) fn run() -> u64 {
     RUN.get()
 }
@@ -84,7 +89,8 @@ fn launch(run: u64) {
         next_run();
         // Its exit may end the episode, and other members' results are to have what it wrote.
         crate::vfs::shared::settle_all();
-        let is_as_asked = shutdown::has_begun() && [0, 128 + SIGTERM as i32].contains(&code);
+        let asked = [SIGTERM, shutdown::stop_signal().unwrap_or(SIGTERM)].map(|signal| 128 + signal as i32);
+        let is_as_asked = shutdown::has_begun() && (code == 0 || asked.contains(&code));
         if !is_as_asked {
             jobs::end(FIRST_PROCESS.get());
             outbox::send_in_flight(&FromGuest::Exited {
@@ -93,7 +99,9 @@ fn launch(run: u64) {
                 by_fault: signal_faults::explain(code) || code == 0 && signal_faults::have_asked_for_an_end(),
             });
         }
-        if !shutdown::has_begun() {
+        if shutdown::stop_signal().is_some() {
+            crash(false);
+        } else if !shutdown::has_begun() {
             // A caller's commands are not its children.
             let leftovers = process::all().into_iter().filter(|process| !channel::is_callers(process));
             leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));

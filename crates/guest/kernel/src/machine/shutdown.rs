@@ -36,13 +36,22 @@ enum Stage {
 
 static STAGE: Global<Cell<Stage>> = Global::new(Cell::new(Stage::Off));
 
+/// That of a container which is being stopped.
+static STOP_SIGNAL: Global<Cell<Option<u32>>> = Global::new(Cell::new(None));
+
 pub(super) fn note_power(is_on: bool) {
     STAGE.set(if is_on { Stage::Running } else { Stage::Off });
+    STOP_SIGNAL.take();
 }
 
 /// Whether the member is on its way down, or off.
 pub(super) fn has_begun() -> bool {
     STAGE.get() != Stage::Running
+}
+
+/// The signal that the command's first process got, if the others are to end with that one.
+pub(super) fn stop_signal() -> Option<u32> {
+    STOP_SIGNAL.get()
 }
 
 /// A fault's shutdown. Its grace also binds one that a program has begun.
@@ -51,7 +60,10 @@ pub(super) fn order(grace_ns: u64) {
     match STAGE.get() {
         Stage::Running => {
             STAGE.set(Stage::ShuttingDown);
-            terminate_all();
+            match power::boot().service.stop_signal {
+                Some(signal) => stop_container(signal.into()),
+                None => terminate_all(),
+            }
             sched::spawn(TaskKind::Service, move || finish(deadline_ns, false));
         }
         Stage::Asked => {
@@ -79,19 +91,34 @@ pub(super) fn ask(reboots: bool) {
 }
 
 fn terminate_all() {
-    for (process, signal) in process::all().iter().flat_map(|process| [(process, SIGTERM), (process, SIGCONT)]) {
-        let mut info = Info::of_kernel(signal);
-        info.code = SI_USER as i32;
-        // Only a real-time signal can be refused.
-        let _ = signal::send(process, None, info);
+    for process in process::all() {
+        send(&process, SIGTERM);
+        send(&process, SIGCONT);
     }
+}
+
+/// As `docker stop` does.
+fn stop_container(signal: u32) {
+    STOP_SIGNAL.set(Some(signal));
+    match command::running_process() {
+        Some(first) => send(&first, signal),
+        None => command::crash(false),
+    }
+}
+
+fn send(process: &Rc<Process>, signal: u32) {
+    let mut info = Info::of_kernel(signal);
+    info.code = SI_USER as i32;
+    // A real-time signal is refused only by a process that has too many of them waiting.
+    let _ = signal::send(process, None, info);
 }
 
 /// Waits until every process has ended, and kills those that outlast the deadline.
 fn end_all_by(deadline_ns: u64) {
     if let Some(left) = first_left_at(deadline_ns).filter(|_| power::is_on()) {
         let name = left.leader().map(|leader| String::from_utf8_lossy(&leader.name()).into_owned());
-        notice(&format!("its shutdown killed `{}`, which had outlasted the `grace`", name.unwrap_or_default()));
+        let key = if stop_signal().is_some() { "grace` or `stop_grace_period" } else { "grace" };
+        notice(&format!("its shutdown killed `{}`, which had outlasted the `{key}`", name.unwrap_or_default()));
         command::crash(false);
         first_left_at(NEVER);
     }

@@ -256,10 +256,10 @@ impl World {
                 return Some(loss);
             }
             Action::Corrupt(ref corrupt) => self.corrupt(slot, corrupt, at_ns),
-            Action::Shutdown(Shutdown { grace_ns, .. }) => {
+            Action::Shutdown(ref shutdown) => {
                 member.is_shutting_down = true;
                 member.set_frozen(false, at_ns);
-                member.inbox.push(at_ns, &ToGuest::ShutDown { grace_ns });
+                self.order_shutdown(slot, self.plan.episode.grace_ns(shutdown), at_ns);
             }
             Action::Clock(ref clock) => self.change_date(slot, clock, at_ns),
             Action::Throttle(Throttle { by, .. }) => {

@@ -31,6 +31,8 @@ pub struct Member {
     pub power: Power,
     pub frozen: bool,
     pub(super) is_shutting_down: bool,
+    /// The grace of a shutdown of which its kernel has yet to be told.
+    pub(super) untold_grace_ns: Option<u64>,
     /// Its kernel has switched itself off since it last booted.
     pub is_going_off: bool,
     /// Until then it has no disk.
@@ -57,6 +59,7 @@ impl Member {
             power: Power::Waiting { start_ns: spec.start_ns },
             frozen: false,
             is_shutting_down: false,
+            untold_grace_ns: None,
             is_going_off: false,
             has_booted: false,
             is_blank: true,
@@ -107,7 +110,7 @@ impl Member {
     }
 
     fn go_off(&mut self, order: &ToGuest, at_ns: u64) {
-        (self.power, self.frozen, self.is_shutting_down) = (Power::Off, false, false);
+        (self.power, self.frozen, self.is_shutting_down, self.untold_grace_ns) = (Power::Off, false, false, None);
         self.assertion_lines.forget_unfinished(None, at_ns);
         self.inbox.release_withheld();
         self.inbox.push(at_ns, order);

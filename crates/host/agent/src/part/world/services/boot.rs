@@ -6,7 +6,8 @@ use lockstep_device::{
     service::{self as device, Addressing, Overrides},
 };
 use lockstep_episode::{
-    Attachment, BRIDGE_NETWORK, Episode, HealthCheck, Hook, Member, Mount, VOLUMES_FOLDER, member_address, plain_path,
+    Attachment, BRIDGE_NETWORK, Episode, HealthCheck, Hook, Member, Mount, Signal, VOLUMES_FOLDER, member_address,
+    plain_path,
 };
 use std::collections::BTreeSet;
 
@@ -96,6 +97,7 @@ impl World {
             stdin_open: service.stdin_open,
             health_check: check.command().map(health_check),
             post_start: service.post_start.iter().cloned().map(hook).collect(),
+            stop_signal: episode.container(index).map(|it| it.stop_signal.unwrap_or(Signal::TERM.number())),
             is_held: !self.life(index).is_running(),
             ..plain
         }

@@ -9,6 +9,7 @@ mod quiet;
 mod recovery;
 mod setup;
 mod starting;
+mod stopping;
 mod templates;
 
 use super::{
@@ -121,6 +122,7 @@ impl World {
 
     /// Does whatever has come due. Calling it at further stops changes nothing.
     pub fn tend_services(&mut self, now_ns: u64) {
+        self.stop_services(now_ns);
         if self.services.are_used() && !self.control.is_stopped_for_fork() {
             self.start_services(now_ns);
             self.await_setup(now_ns);
