@@ -326,25 +326,29 @@ def test_a_cluster_runs_on_until_its_last_moments_have_shown(pytester: pytest.Py
     result.stdout.fnmatch_lines(["*did not pass: m exited with 137*", "*did not pass: db keeps exiting*"])
 
 
-def test_a_crash_loop_counts_once_the_faults_are_undone(pytester: pytest.Pytester) -> None:
+def test_a_crash_loop_counts_unless_it_has_ended_in_the_body(pytester: pytest.Pytester) -> None:
     write_service(pytester, "[ ! -e /lock ] && echo data > /data && sleep 1d")
     pytester.makepyfile("""
         import pytest
         pytestmark = pytest.mark.episode("c.yaml", images="images", until=1)
 
+        @pytest.mark.parametrize("disk", ["broken", "mended"])
         @pytest.mark.parametrize("path", ["/lock", "/other"])
-        def test_it(cluster, path):
+        def test_it(cluster, path, disk):
             cluster.exec("db", ["sh", "-c", f": > {path}"])
             cluster.disk("db", fail=1.0)
             cluster.relaunch("db")
             cluster.advance(5)
+            if disk == "mended":
+                cluster.disk("db")
+                cluster.advance(10)
     """)
-    result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=1, passed=1)
-    result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*", "FAILED*/lock*"])
+    result = pytester.runpytest_subprocess("-rp")
+    result.assert_outcomes(failed=3, passed=1)
+    result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*"] * 3 + ["PASSED*/other-mended*"])
 
 
-def test_a_recovery_is_awaited_only_once_a_fixtures_hold_has_ended(pytester: pytest.Pytester) -> None:
+def test_a_crash_loop_counts_though_a_fixture_holds_the_cluster_and_removes_it(pytester: pytest.Pytester) -> None:
     write_service(pytester, "exit 1")
     pytester.makepyfile("""
         import pytest
@@ -359,7 +363,7 @@ def test_a_recovery_is_awaited_only_once_a_fixtures_hold_has_ended(pytester: pyt
         def test_it(held): pass
     """)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(passed=1, errors=1)
+    result.assert_outcomes(failed=1)
     result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*"])
 
 

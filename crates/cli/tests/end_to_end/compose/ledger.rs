@@ -20,7 +20,7 @@ fn with_tests(folder: &str, mut keys: Value) -> Value {
     keys
 }
 
-fn project(services: Value, scripts: &[(&str, &str)]) -> Scratch {
+pub(super) fn project(services: Value, scripts: &[(&str, &str)]) -> Scratch {
     let scratch = Scratch::new();
     for (name, script) in scripts {
         scratch.write(name, format!("#!/bin/sh -e\n{script}")).shell(&format!("chmod +x {name}"));
@@ -32,8 +32,19 @@ fn project(services: Value, scripts: &[(&str, &str)]) -> Scratch {
 impl Scratch {
     /// Runs the project with these keys of an episode.
     #[track_caller]
-    fn ends(&self, keys: &str, outcome: &str, words: &str) -> &Self {
-        self.write("e.toml", format!("compose = 'c.yaml'\ncomputing = 'free'\nseed = 1\n{keys}"));
+    pub(super) fn ends(&self, keys: &str, outcome: &str, words: &str) -> &Self {
+        self.ends_under("", keys, outcome, words)
+    }
+
+    /// The same for an episode that 0ff946fc stored.
+    #[track_caller]
+    pub(super) fn ends_in_format_4(&self, keys: &str, outcome: &str, words: &str) -> &Self {
+        self.ends_under("# Spelled out by Lockstep, in format 4.\n", keys, outcome, words)
+    }
+
+    #[track_caller]
+    fn ends_under(&self, heading: &str, keys: &str, outcome: &str, words: &str) -> &Self {
+        self.write("e.toml", format!("{heading}compose = 'c.yaml'\ncomputing = 'free'\nseed = 1\n{keys}"));
         self.with_images(&[&["run", "e.toml"], TWO_HOSTS].concat()).exits((outcome != "pass").into());
         let report = self.report("e");
         let reason = report["reason"].as_str().unwrap_or_default();
@@ -188,7 +199,7 @@ fn a_test_command_that_a_signal_kills_is_cut_short() {
 }
 
 #[test]
-fn a_crash_loop_fails_however_slow_it_is_and_whatever_cuts_it_short() {
+fn a_crash_loop_is_no_pass_however_slow_it_is_and_whatever_cuts_it_short() {
     let with = |script| {
         project(
             json!({"db": service(script, json!({"restart": "always"})), "tests": service("sleep 20", json!({}))}),
@@ -201,7 +212,10 @@ fn a_crash_loop_fails_however_slow_it_is_and_whatever_cuts_it_short() {
     );
     let looping = "db keeps exiting with 2";
     with("sleep 70; exit 2").ends("fork_at = '0s'\nduration = '3m'", "fail", looping);
-    with("sleep 1; exit 2").ends(judged, "fail", looping).ends(killed, "fail", looping);
+    with("sleep 1; exit 2")
+        .ends(judged, "incomplete", looping)
+        .ends_in_format_4(judged, "fail", looping)
+        .ends(killed, "fail", looping);
     with("echo >> /tries; sync; [ $(wc -l < /tries) -gt 3 ]; sleep 1d")
         .ends(judged, "pass", "")
         .ends(killed, "pass", "")
@@ -264,11 +278,13 @@ fn set_up_says_what_it_waits_for() {
             "incomplete",
             "`setup_wait` of 5m was not over",
         )
-        .ends(
-            "fork_at = '0s'\nduration = '9s'\nfault = [{at = '0s', kill = 'spare'}]",
-            "timeout",
-            "spare had not started",
-        );
+        .ends("fork_at = '0s'\nduration = '9s'\nfault = [{at = '0s', kill = 'spare'}]", "pass", "");
+    let stuck = service("sleep 1d", json!({"post_start": [{"command": ["sleep", "1d"]}]}));
+    project(json!({"db": server, "spare": stuck}), &[]).ends(
+        "fork_at = '0s'\nduration = '9s'",
+        "timeout",
+        "spare had not started",
+    );
 }
 
 #[test]
@@ -503,7 +519,7 @@ fn a_wipe_is_owed_if_mkdir_meets_a_spared_folder_and_nobody_asks_what_that_is() 
 }
 
 #[test]
-fn a_run_that_goes_on_for_a_recovery_judges_no_other_exit() {
+fn no_exit_after_the_verdict_counts_but_the_end_of_a_duration_awaits_a_recovery() {
     let again = json!({"restart": "on-failure:3"});
     let app = |then: &str| service(&format!("mkdir /once && exit 1; {then}"), again.clone());
     let tests = service("mkdir /once; sleep 10", json!({"restart": "always"}));
@@ -512,15 +528,13 @@ fn a_run_that_goes_on_for_a_recovery_judges_no_other_exit() {
     let keys = "fork_at = '0s'\nservice.tests.verdict = true";
     let scratch = project(json!({"app": app("sleep 1d"), "tests": tests, "worker": worker, "looping": looping}), &[]);
     scratch.ends(keys, "pass", "");
-    project(json!({"app": app("sleep 15; false"), "tests": tests, "worker": worker}), &[]).ends(
-        keys,
-        "fail",
-        "app exited with 1",
-    );
+    project(json!({"app": app("sleep 15; false"), "tests": tests, "worker": worker}), &[]).ends(keys, "pass", "");
+    let services = json!({"app": app("sleep 15; false"), "other": service("sleep 1d", json!({}))});
+    project(services, &[]).ends("fork_at = '0s'\nduration = '10s'", "fail", "app exited with 1");
 }
 
 #[test]
-fn a_start_is_owed_as_of_the_verdict_though_the_run_goes_on() {
+fn a_start_is_owed_as_of_the_verdict_though_a_service_has_just_restarted() {
     let app = service("mkdir /once && exit 1; sleep 1d", json!({"restart": "on-failure"}));
     let (tests, keys) = (service("sleep 10", json!({})), "fork_at = '0s'\nservice.tests.verdict = true");
     let spare = format!("{keys}\nfault = [{{at = '0s', kill = 'spare'}}]");
@@ -559,13 +573,17 @@ fn a_mount_that_has_moved_is_made_again_at_each_start() {
 }
 
 #[test]
-fn a_standing_fault_excuses_only_a_slow_loop_that_ends_with_it() {
+fn a_standing_fault_excuses_a_slow_loop_only_if_it_is_undone_and_the_loop_ends() {
     let keys = "fork_at = '0s'\nservice.tests.verdict = true\nfault = [{at = '1s', kill = 'db'}]";
     for (check, outcome, words) in [("false", "fail", "app keeps exiting"), ("nslookup -type=a db", "pass", "")] {
         let app = service(&format!("while :; do sleep 70; {check}; done"), json!({"restart": "always"}));
         let services =
             json!({"app": app, "db": service("sleep 1d", json!({})), "tests": service("sleep 420", json!({}))});
-        project(services, &[]).ends(keys, outcome, words);
+        project(services, &[])
+            .ends(keys, "incomplete", "app keeps exiting with 1, and had done so 4 times")
+            .ends(&format!("{keys}\nservice.app.may_crash = true"), "pass", "")
+            .ends(&keys.replace("service.tests.verdict = true", "duration = '420s'"), outcome, words)
+            .ends_in_format_4(keys, outcome, words);
     }
 }
 
@@ -605,8 +623,10 @@ fn no_policy_starts_a_service_in_its_shutdown() {
     let script = "echo up; (trap 'sleep 5; exit' TERM; sleep 1d & wait) & trap 'exit 1' TERM; wait";
     let services = json!({"db": setting_up(script, json!({"restart": "always"})), "w": service("sleep 1d", json!({}))});
     let scratch = project(services, &[]);
-    scratch.ends(&(after_5s("shutdown = 'db'") + "\nservice.db.may_crash = true"), "pass", "");
-    assert_eq!(scratch.stdout("e", "db"), "up\n");
+    let keys = after_5s("shutdown = 'db'") + "\nservice.db.may_crash = true";
+    assert_eq!(scratch.ends(&keys, "pass", "").stdout("e", "db"), "up\n");
+    // There the child outlives the command.
+    assert_eq!(scratch.ends_in_format_4(&keys, "pass", "").stdout("e", "db"), "up\n");
 }
 
 #[test]
