@@ -387,6 +387,59 @@ def test_a_fixture_may_break_a_cluster_that_has_recovered_and_remove_it(pytester
     pytester.runpytest_subprocess().assert_outcomes(passed=1)
 
 
+def test_no_later_fault_and_no_teardown_counts_against_a_service_that_has_restarted(pytester: pytest.Pytester) -> None:
+    write_service(pytester, "[ -e /x ] && [ ! -e /stop ] && sleep 1d; : > /x; exit 1")
+    later = "fault = [{ at = '29s', signal = { member = 'db', process = 'absent', signal = 'KILL' } }]"
+    pytester.makefile(".toml", e=f"compose = 'c.yaml'\nfork_at = '0s'\n{later}")
+    pytester.makepyfile("""
+        import pytest
+        pytestmark = pytest.mark.episode("e.toml", images="images", until=1)
+
+        @pytest.fixture(params=["removed", "left"])
+        def held(request, cluster):
+            with cluster.hold():
+                yield
+                cluster.exec("db", ["sh", "-c", ": > /stop"])
+                cluster.relaunch("db")
+                cluster.advance(1)
+            if request.param == "removed": cluster.remove()
+
+        def test_later_fault(cluster): cluster.advance(5)
+        def test_teardown(held): pass
+    """)
+    pytester.runpytest_subprocess().assert_outcomes(passed=3)
+
+
+def test_two_slow_errors_under_a_standing_fault_are_no_crash_loop(pytester: pytest.Pytester) -> None:
+    write_service(pytester, "sleep 110; exit 1")
+    pytester.makepyfile("""
+        import pytest
+
+        @pytest.mark.episode("c.yaml", images="images", until=5)
+        @pytest.mark.parametrize("seconds", [360, 470])
+        def test_it(cluster, seconds):
+            cluster.throttle("db", by=2)
+            cluster.advance(seconds - 5)
+    """)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(passed=1, failed=1)
+    result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*", "FAILED*470*"])
+
+
+def test_a_signal_to_a_verdict_member_must_be_expected(pytester: pytest.Pytester) -> None:
+    pytester.makefile(".toml", e="member = [{name = 'm', verdict = true, command = ['sh', '-c', 'sleep 9; true']}]")
+    pytester.makepyfile("""
+        import lockstep, pytest
+
+        @pytest.mark.episode("e.toml", until=1)
+        def test_it(cluster):
+            with pytest.raises(lockstep.LockstepError, match="expected = true"): cluster.signal("m", "sleep", "KILL")
+            cluster.signal("m", "sleep", "KILL", expected=True)
+            assert cluster.wait().outcome == "pass"
+    """)
+    pytester.runpytest_subprocess().assert_outcomes(passed=1)
+
+
 def test_a_testcase_that_skips_itself_hides_no_crash(pytester: pytest.Pytester) -> None:
     pytester.makefile(".toml", e="member = [{name = 'm', command = ['sh', '-c', 'sleep 2; false']}]")
     pytester.makepyfile("""

@@ -1,12 +1,14 @@
 //! Compose files. `crates/farm/compose/tests` has their syntax.
 
 mod coherence;
+mod crash_loops;
 mod flags;
 mod ledger;
 mod mounts;
 mod named_images;
 mod registries;
 mod services;
+mod stops;
 mod templates;
 mod volumes;
 

@@ -1,0 +1,56 @@
+//! A run ends at its verdict, and is no pass if a service is looping then.
+
+use super::{ledger::project, service};
+use crate::support::Scratch;
+use serde_json::json;
+
+const JUDGED: &str = "fork_at = '0s'\nservice.tests.verdict = true";
+
+/// `app` restarts whenever its script fails, and `db` serves files.
+fn app_and_tests(app: &str, tests: &str) -> Scratch {
+    let (app, db) = (service(app, json!({"restart": "on-failure"})), service("httpd -f -h /etc", json!({})));
+    project(json!({"app": app, "db": db, "tests": service(tests, json!({}))}), &[])
+}
+
+fn with_faults(faults: &str) -> String {
+    format!("{JUDGED}\nfault = [{faults}]")
+}
+
+#[test]
+fn a_slow_loop_is_no_pass_beside_a_standing_fault_and_fails_without_one() {
+    let link = "{at = '1s', link = {from = 'tests', to = 'db', latency = '5ms'}}";
+    app_and_tests("sleep 150; exit 2", "sleep 1800")
+        .ends(JUDGED, "fail", "app keeps exiting with 2")
+        .ends(&with_faults(link), "incomplete", "`may_crash = true`")
+        .ends(&with_faults("{at = '1s', kill = 'db'}"), "incomplete", "app keeps exiting with 2")
+        .ends(&with_faults("{at = '1s', kill = 'db', drawn = true}"), "untried", "app keeps exiting with 2");
+}
+
+#[test]
+fn a_fault_that_holds_a_looping_service_does_not_end_its_loop() {
+    let scratch = app_and_tests("sleep 5; exit 2", "sleep 60");
+    for fault in ["freeze = 'app'", "signal = {member = 'app', process = 'sh', signal = 'STOP'}", "kill = 'app'"] {
+        scratch.ends(&with_faults(&format!("{{at = '18s', {fault}}}")), "incomplete", "app keeps exiting with 2");
+    }
+}
+
+#[test]
+fn a_service_may_need_the_tests() {
+    let app = "while wget -qO/dev/null tests/hostname; do sleep 1; done; exit 1";
+    let scratch = app_and_tests(app, "sleep 2; httpd -h /etc; sleep 20");
+    assert!(scratch.ends(JUDGED, "pass", "").report("e")["cluster_seconds"].as_f64().unwrap() < 23.0);
+}
+
+#[test]
+fn one_error_long_after_an_outage_is_no_loop() {
+    let app = "sleep 2; timeout 3 wget -qO/dev/null db/hostname || { sleep 100; exit 1; }; \
+        sleep 150; mkdir /once && exit 1; sleep 1d";
+    let outage = with_faults("{at = '1s', kill = 'db'}, {at = '310s', restart = 'db'}");
+    app_and_tests(app, "sleep 1200").ends(&outage, "pass", "");
+}
+
+#[test]
+fn a_loop_during_a_long_set_up_fails_nothing() {
+    let app = "sleep 1; wget -qO/dev/null tests/hostname; sleep 1d";
+    app_and_tests(app, "sleep 200; httpd -h /etc; sleep 70").ends("service.tests.verdict = true", "pass", "");
+}
