@@ -24,9 +24,9 @@ class Findings:
         self.broken = _broken(map(Assertion.model_validate, record["assertions"]))
         # What came after the verdict does not count against a pass.
         unchecked = None if record["outcome"] == "pass" else record.get("first_unchecked")
-        firsts = (unchecked, record.get("first_failure"), record.get("first_missed_fault"))
         self.crash_loop: str | None = record.get("crash_loop")
-        reasons = [*(first[1] for first in firsts if first), self.crash_loop, record["reason"]]
+        firsts = (unchecked, record.get("first_failure"), (0, self.crash_loop), record.get("first_missed_fault"))
+        reasons = [*(first[1] for first in firsts if first), record["reason"]]
         self.reasons: list[str] = [reason for reason in reasons if reason is not None]
         """Why it has not passed, or will not."""
         crash = None if record["outcome"] == "pass" else record.get("last_crash")

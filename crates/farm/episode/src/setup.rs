@@ -60,12 +60,17 @@ impl Episode {
     /// Whether its runs track set-up. Guests can tell, since they may then ask for a quiet spell.
     pub fn tracks_setup(&self) -> bool {
         let has_services = self.members.iter().any(|member| member.service.is_some());
-        has_services || self.after_setup || self.duration_ns.is_some() || self.setup_wait_ns.is_some()
+        has_services || self.has_setup()
+    }
+
+    /// Whether anything waits for set-up to be complete.
+    pub fn has_setup(&self) -> bool {
+        self.after_setup || self.duration_ns.is_some() || self.setup_wait_ns.is_some()
     }
 
     /// The same, with its times taken for cluster times. It goes on tracking set-up.
     pub fn counting_from_boot(mut self) -> Self {
-        if std::mem::take(&mut self.after_setup) && !self.tracks_setup() {
+        if std::mem::take(&mut self.after_setup) && !self.has_setup() {
             self.setup_wait_ns = Some(MAX_DURATION_NS);
         }
         self

@@ -62,7 +62,7 @@ impl World {
 
     pub(super) fn note_error(&mut self, member: u16, code: i32, [start_ns, end_ns]: [u64; 2]) {
         let is_disturbed = self.faults_in_force().next().is_some() || self.ended_by_signals().next().is_some();
-        let is_calm = !is_disturbed && self.setup_ns().or(self.verdict_ns()).is_some();
+        let is_calm = !is_disturbed && !self.is_setting_up();
         let Errors { row, last_code, watch_ns, .. } = &mut self.services.states[usize::from(member)].errors;
         row.note_error(Error { start_ns, end_ns, last_fault_ns: self.services.last_fault_ns, is_calm });
         // One error says nothing of a loop's pace.
@@ -71,6 +71,12 @@ impl World {
         if row.standing() == Standing::Failed {
             self.fail_for_loops(end_ns);
         }
+    }
+
+    /// Before format 5, an episode that names no set-up was in it until the verdict.
+    fn is_setting_up(&self) -> bool {
+        let episode = &self.plan.episode;
+        (episode.has_setup() || episode.predates(5)) && self.setup_ns().or(self.verdict_ns()).is_none()
     }
 
     /// The culprit is one that depends on no other that loops, since clients exit while their servers are away.

@@ -1,9 +1,6 @@
 //! Choosing and timing the commands of a test template. Every choice comes from the run's present seed, so each fork has its own.
 
-use super::{
-    super::{life::Author, verdict::Failure},
-    StopReason, World,
-};
+use super::{super::verdict::Failure, StopReason, World};
 use lockstep_device::{
     NEVER, ToGuest,
     service::{News, TestKind as Kind},
@@ -288,10 +285,9 @@ impl World {
                 of(misplaced)
             )
         } else if let Some(driver) = driver.filter(|_| !tests.has_driven) {
-            let was_signalled = self.life(driver.member).signaller() != Author::Itself;
-            let key = if was_signalled { ", or give a signal that it survives `expected = true`" } else { "" };
             format!(
-                "no driver such as {} ran without being cut short: keep its service up, or raise `duration`{key}",
+                "no driver such as {} ran without being cut short: \
+                keep its service up, give a signal that it survives `expected = true`, or raise `duration`",
                 of(driver)
             )
         } else if tests.template.is_none() {
