@@ -298,7 +298,9 @@ fn no_drawn_script_passes_after_any_signal_that_is_not_expected() {
         scratch.write("s/main", script).shell("chmod +x s/*");
         let checker = match seed % 2 {
             0 => verdict_member("m", &["/s/main"]) + "files = { '/s' = 's' }\n",
-            _ => member("m", &["sleep", "1d"]) + &format!("files = {{ '/s' = 's', '{path}' = 's/main' }}\n"),
+            _ => {
+                member("m", &["tail", "-f", "/dev/null"]) + &format!("files = {{ '/s' = 's', '{path}' = 's/main' }}\n")
+            }
         };
         let tests = if seed % 2 == 0 { "" } else { "duration = '3s'\nsetup_wait = '0s'\n" };
         let ready = r#"echo '{"antithesis_setup": {"status": "complete"}}' > /run/lockstep/assertions"#;

@@ -52,5 +52,10 @@ fn one_error_long_after_an_outage_is_no_loop() {
 #[test]
 fn a_loop_during_a_long_set_up_fails_nothing() {
     let app = "sleep 1; wget -qO/dev/null tests/hostname; sleep 1d";
-    app_and_tests(app, "sleep 200; httpd -h /etc; sleep 70").ends("service.tests.verdict = true", "pass", "");
+    let scratch = app_and_tests(app, "sleep 200; httpd -h /etc; sleep 70");
+    for keys in ["", "fork_at = 'setup_complete'", "fork_at = '0s'\nsetup_wait = '5m'"] {
+        scratch.ends(&format!("{keys}\nservice.tests.verdict = true"), "pass", "");
+        scratch.lockstep(&["replay", "out/e"]).exits(0);
+    }
+    scratch.ends(JUDGED, "fail", "app keeps exiting").ends_in_format_4(JUDGED, "pass", "");
 }
