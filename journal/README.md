@@ -115,6 +115,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Time from set-up](time-from-set-up.md)
 - [What the ledger and the guards cost](cost-of-the-ledger-and-the-guards.md)
 - [Do sound systems still pass under the ledger?](sound-systems-under-the-ledger.md)
+- [A signal that reaches a checker](signals-to-checkers.md)
+- [Crash loops](crash-loops.md)
 
 ## The farm
 

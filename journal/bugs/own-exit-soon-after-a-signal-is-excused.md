@@ -62,7 +62,7 @@ An exit with the signal's code after those 2 s, with no such thread, makes the r
 
 A JVM whose hook takes 30 s passed too. A second `HUP` at first made the shutdown's own wait count as the old one, so a shutdown that has shown is now kept.
 
-**Test.** `signal_faults::a_late_exit_after_a_signal_that_asks_for_no_end_is_excused_only_by_a_shutdown`.
+**Test.** `signal_faults::a_late_exit_after_a_signal_that_asks_for_no_end_is_excused_only_if_expected`.
 
 **Cost.** An event loop that takes over 2 s to stop on `HUP` waits where it always did, and is `incomplete`. A reload that starts a lasting thread, or after which a thread waits elsewhere for good, is still excused.
 

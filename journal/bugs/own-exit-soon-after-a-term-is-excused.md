@@ -1,7 +1,7 @@
 # A command's own exit soon after a `TERM` is excused
 
 This is what is left of [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md), which has the attempts, and why it stays.
-The test is `reproducers/open/own-exit-soon-after-a-term-is-excused.sh`.
+It is now [a stated rule](../signals-to-checkers.md). `an_exit_is_a_signals_doing_for_just_the_stated_time` tests its boundary, at 89 and 91 s.
 
 ## A fourth attempt
 

@@ -26,6 +26,6 @@ Not taken, by argument:
 | A recovery does not reset the two minutes | One error at the start and one after half an hour would be a loop. |
 | Twice the longest such run | One error after half an hour would run into the limit. |
 
-**Test.** `compose::ledger::a_crash_loop_fails_however_slow_it_is_and_whatever_cuts_it_short`.
+**Test.** `compose::ledger::a_crash_loop_is_no_pass_however_slow_it_is_and_whatever_cuts_it_short`.
 
 **Cost.** A run whose service had an error in the minute before the verdict lasts up to three minutes of cluster time longer, and [some failures in that time](run-past-its-verdict-fails-a-sound-system.md) count. A loop that shows only one error in the whole run still passes.
