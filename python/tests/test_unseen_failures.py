@@ -634,6 +634,8 @@ class TestClock(Base, unittest.TestCase):
         assert self.cluster.now == self.end
         self.cluster.remove()
     @pytest.mark.episode("loop.toml", images="images", until=5)
+    def test_bad(self): self.end = self.cluster.now
+    @pytest.mark.episode("declared.toml", images="images", until=5)
     def test_sound(self): self.end = self.cluster.now
 """
 
@@ -642,11 +644,13 @@ def test_a_tear_down_runs_as_written_on_the_cluster_that_the_body_left(pytester:
     member = "{name = 'm', command = ['sh', '-c', 'sleep 2; false']}"
     fixed = "computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'\n"
     pytester.makefile(".toml", e=f"{fixed}member = [{member}]", loop=f"{fixed}compose = 'c.yaml'")
+    pytester.makefile(".toml", declared=f"{fixed}compose = 'c.yaml'\nservice.db.may_crash = true")
     write_service(pytester, "exit 1")
     pytester.makepyfile(TEAR_DOWNS)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=2, passed=1)
-    result.stdout.fnmatch_lines(["E*a write was lost", "*did not pass: m exited with 1*", *["FAILED *::test_bad*"] * 2])
+    result.assert_outcomes(failed=3, passed=1)
+    findings = ["E*a write was lost", "*did not pass: m exited with 1*", "*did not pass: db keeps exiting*"]
+    result.stdout.fnmatch_lines([*findings, *["FAILED *::test_bad*"] * 3])
 
 
 def test_the_plugin_keeps_no_test_case_alive(pytester: pytest.Pytester) -> None:
