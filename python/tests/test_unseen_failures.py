@@ -412,10 +412,11 @@ def test_no_later_fault_and_no_teardown_counts_against_a_service_that_has_restar
 
 def test_two_slow_errors_under_a_standing_fault_are_no_crash_loop(pytester: pytest.Pytester) -> None:
     write_service(pytester, "sleep 110; exit 1")
+    pytester.makefile(".toml", e="compose = 'c.yaml'\nduration = '30m'")
     pytester.makepyfile("""
         import pytest
 
-        @pytest.mark.episode("c.yaml", images="images", until=5)
+        @pytest.mark.episode("e.toml", images="images", until=5)
         @pytest.mark.parametrize("seconds", [360, 470])
         def test_it(cluster, seconds):
             cluster.throttle("db", by=2)

@@ -292,6 +292,7 @@ fn draw_script(scratch: &Scratch, dice: &mut StdRng) -> String {
 #[test]
 fn no_drawn_script_passes_after_any_signal_that_is_not_expected() {
     let mut signals = (1..32).filter(|number| ![18, 19].contains(number)).cycle();
+    let mut wrong = Vec::new();
     for seed in 0..10 {
         let (scratch, dice) = (Scratch::new(), &mut StdRng::seed_from_u64(seed));
         let (script, path) = (draw_script(&scratch, dice), "/opt/antithesis/test/v1/main/parallel_driver_x");
@@ -318,12 +319,12 @@ fn no_drawn_script_passes_after_any_signal_that_is_not_expected() {
             let is_told = report["reason"].as_str().is_some_and(|it| it.contains("`expected = true`"));
             // These stop the driver for good.
             let is_stopped = (20..=22).contains(&number) && report["outcome"] == "timeout";
-            assert!(
-                report["outcome"] == "incomplete" && is_told || is_stopped,
-                "seed {seed}, signal {number}: {report}"
-            );
+            if !(report["outcome"] == "incomplete" && is_told || is_stopped) {
+                wrong.push(format!("seed {seed}, signal {number}: {} {}", report["outcome"], report["reason"]));
+            }
         }
     }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
 #[test]
