@@ -125,7 +125,7 @@ mod tests {
     #[test]
     fn timelines_stand_as_the_manual_says() {
         let (standing, then) = ([[1000, u64::MAX]], |runs: Vec<Run>, more: &[Run]| [&runs, more].concat());
-        let table: [(&str, Vec<Run>, &[[u64; 2]], Standing); 15] = [
+        let table: [(_, _, &[_], _); _] = [
             ("two errors", errors(2, 10), &[], Sound),
             ("three", errors(3, 10), &[], Looping),
             ("and nearly a second", then(errors(3, 10), &[(999, None)]), &[], Looping),
