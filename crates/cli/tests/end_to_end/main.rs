@@ -79,6 +79,7 @@ mod move_hindrances;
 mod moves;
 mod netfilter;
 mod network;
+mod network_policies;
 mod onlookers;
 mod orders;
 mod other_cpus;
