@@ -5,6 +5,7 @@ It needs only the standard library. Every member has it in ``/run/lockstep``, so
 
 from __future__ import annotations
 
+import contextlib
 import fcntl
 import itertools
 import json
@@ -15,7 +16,7 @@ import threading
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Hashable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar, cast
 
@@ -120,12 +121,16 @@ class History:
 
     Each method takes the function that does the operation. If that raises, the exception passes through, and a write
     counts as one that may take effect at any later time, or never. If it gives an awaitable, so does the method.
+    An exception of a type in ``failed_on`` says that the operation certainly took no effect.
     Values are whatever JSON holds, and every key starts as ``None``. All writers must use the one history.
     """
 
-    def __init__(self, name: str = "the history") -> None:
-        self._name = name
-        self._operations: dict[str, tuple[str, dict[str, Any]]] = {}
+    def __init__(
+        self, name: str = "the history", *, failed_on: type[Exception] | tuple[type[Exception], ...] = ()
+    ) -> None:
+        self._name, self._failed_on = name, failed_on
+        # One that certainly failed is `None`.
+        self._operations: dict[str, tuple[str, dict[str, Any] | None]] = {}
         # From the first fork on, every process appends its changes here, and reads the others'.
         self._shared: int | None = None
         self._read_bytes = 0
@@ -143,14 +148,13 @@ class History:
 
     def write(self, key: Hashable, value: object, do: Callable[[], T]) -> T:
         action = _frozen({"write": value})
-        end = self._begin(key, action)
-        return _then(do(), lambda _: end(action))
+        return self._change(key, action, do, lambda _: action)
 
     def compare_and_set(self, key: Hashable, old: object, new: object, do: Callable[[], T]) -> T:
         """``do`` returns whether the value was replaced. A refusal says that the key did not hold ``old``."""
         values = _frozen([old, new])
-        end = self._begin(key, {"compare_and_set": values})
-        return _then(do(), lambda replaced: end({"compare_and_set" if replaced else "refused_compare_and_set": values}))
+        action, refusal = {"compare_and_set": values}, {"refused_compare_and_set": values}
+        return self._change(key, action, do, lambda replaced: action if replaced else refusal)
 
     def read(self, key: Hashable, do: Callable[[], T]) -> T:
         call_ns = time.monotonic_ns()
@@ -167,26 +171,44 @@ class History:
         return _then(do(), note)
 
     def check(self) -> None:
-        """Hands the history to Lockstep, which fails the episode if it is not linearizable."""
-        by_key = defaultdict(list)
+        """Hands the history to Lockstep, which fails the episode if it is not linearizable.
+
+        The episode is ``incomplete`` if no operation has completed by the last check.
+        """
+        by_key: dict[str, list[object]] = defaultdict(list)
         for key, operation in self._so_far():
-            by_key[key].append(operation)
+            by_key[key] += [operation] if operation else []
         _report(
-            {"lockstep_history": {"name": self._name, "key": key, "operations": its}} for key, its in by_key.items()
+            {"lockstep_history": {"name": self._name, "key": key, "operations": its}}
+            for key, its in (by_key or {"": []}).items()
         )
 
-    def _begin(self, key: Hashable, action: object) -> Callable[[object], None]:
-        """Gives the function that ends the operation, as the action that it turned out to be."""
+    def _change(self, key: Hashable, action: object, do: Callable[[], T], done: Callable[[Any], object]) -> T:
+        """``done`` takes the result, and gives the action that the operation turned out to be."""
         id, text = _new_id(), _text(key)
         begun = {"action": action, "call_ns": time.monotonic_ns(), "return_ns": None}
         self._note({id: (text, begun)})
-        return lambda done: self._note({id: (text, begun | {"action": done, "return_ns": time.monotonic_ns()})})
+
+        @contextlib.contextmanager
+        def unless_failed() -> Iterator[None]:
+            try:
+                yield
+            except self._failed_on:
+                self._note({id: (text, None)})
+                raise
+
+        def end(result: object) -> None:
+            self._note({id: (text, begun | {"action": done(result), "return_ns": time.monotonic_ns()})})
+
+        with unless_failed():
+            result = do()
+        return _then(result, end, unless_failed)
 
     def _note_reads(self, call_ns: int, values: Mapping[str, object]) -> None:
         times = {"call_ns": call_ns, "return_ns": time.monotonic_ns()}
         self._note({_new_id(): (key, {"action": _frozen({"read": value}), **times}) for key, value in values.items()})
 
-    def _note(self, changes: Mapping[str, tuple[str, dict[str, Any]]]) -> None:
+    def _note(self, changes: Mapping[str, tuple[str, dict[str, Any] | None]]) -> None:
         if self._is_stray:
             why = f"{self._name} is used in a process that was not forked; use multiprocessing's start method `fork`"
             # A driver may well take the exception for a failure of the operation.
@@ -199,7 +221,7 @@ class History:
             elif os.write(self._shared, line := f"{json.dumps(changes)}\n".encode()) < len(line):
                 raise MemoryError(f"there is no room for {self._name}")
 
-    def _so_far(self) -> Iterable[tuple[str, dict[str, Any]]]:
+    def _so_far(self) -> Iterable[tuple[str, dict[str, Any] | None]]:
         """The history as it was at one moment, though others go on."""
         with _lock:
             if self._shared is not None:
@@ -251,11 +273,17 @@ def _report(values: Iterable[object]) -> None:
         file.writelines(f"{json.dumps(value)}\n" for value in values)
 
 
-def _then(result: T, note: Callable[[Any], None]) -> T:
+def _then(
+    result: T,
+    note: Callable[[Any], None],
+    around_wait: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext,
+) -> T:
     """Notes an operation's result once there is one."""
 
     async def later(awaitable: Awaitable[object]) -> object:
-        return _then(await awaitable, note)
+        with around_wait():
+            awaited = await awaitable
+        return _then(awaited, note, around_wait)
 
     if isinstance(result, Awaitable):
         return cast(T, later(result))

@@ -73,3 +73,44 @@ def test_a_probe_that_never_ran_ends_no_wait() -> None:
 
     pytest.raises(TypeError, wait_for, "a leader", never, ignoring=Exception)
     assert wait_for("a leader", iter([0, None, "a"]).__next__, within=float("inf"), every=0) == "a"
+
+
+REFUSED = """
+import contextlib
+def refuse(): raise ConnectionRefusedError
+async def refuse_later(): refuse()
+def attempt(do):
+    with contextlib.suppress(OSError):
+        do()
+h = History(failed_on=FAILED_ON)
+"""
+IDLE = "none of its operations completed"
+
+
+@pytest.mark.parametrize(
+    ("failed_on", "steps", "outcome", "reason"),
+    [
+        ("()", "pass", "incomplete", IDLE),
+        ("()", "attempt(lambda: h.write('a', 1, refuse)); attempt(lambda: h.read('a', refuse))", "incomplete", IDLE),
+        ("OSError", "attempt(lambda: h.write('a', 1, refuse))", "incomplete", IDLE),
+        ("()", "h.check(); attempt(lambda: h.write('a', 1, refuse)); h.write('b', 1, int)", "pass", ""),
+        ("KeyError", "attempt(lambda: h.write('a', 1, refuse)); h.read('a', lambda: 1)", "pass", ""),
+        ("OSError", "attempt(lambda: h.write('a', 1, refuse)); h.read('a', lambda: 1)", "fail", BROKEN),
+        ("OSError", "attempt(lambda: h.write('a', 1, refuse)); h.read_all(dict)", "pass", ""),
+        (
+            "OSError",
+            "in_child('fork'); attempt(lambda: asyncio.run(h.compare_and_set('a', 1, 2, refuse_later)));"
+            "h.read('a', lambda: 2)",
+            "fail",
+            BROKEN,
+        ),
+    ],
+)
+def test_only_an_operation_of_unknown_outcome_explains_a_read_and_one_must_complete(
+    lockstep_farm: Farm, tmp_path: Path, failed_on: str, steps: str, outcome: str, reason: str
+) -> None:
+    (tmp_path / "e.toml").write_text(EPISODE)
+    driver = DRIVER.replace("h = History()", REFUSED.replace("FAILED_ON", failed_on))
+    (tmp_path / "driver.py").write_text(driver.replace("STEPS", steps))
+    (report,) = lockstep_farm.run(tmp_path / "e.toml", out=tmp_path / "out").values()
+    assert report.outcome == outcome and reason in (report.reason or ""), report.reason

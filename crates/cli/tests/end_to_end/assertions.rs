@@ -585,3 +585,21 @@ fn only_pythons_sdk_may_give_any_value_as_a_condition() {
         assert_eq!(scratch.report("episode")["outcome"], outcome);
     }
 }
+
+#[test]
+fn a_history_that_two_members_share_is_no_pass_on_one_host_or_two() {
+    let driver = |member: &str, name: &str, steps: &str| {
+        let script = format!("from lockstep_guest import *; h = History({name:?}); {steps}; h.check()");
+        verdict_member(member, &["python3", "-c", &script]) + "env = { PYTHONPATH = '/run/lockstep' }\n"
+    };
+    for (name, outcome) in [("kv", "incomplete"), ("other", "pass")] {
+        let reader = driver("reader", name, "sleep_until(10); h.read('x', lambda: None)");
+        for hosts in [&[][..], crate::support::TWO_HOSTS] {
+            let scratch = Scratch::new();
+            scratch.run(&(driver("writer", "kv", "h.write('x', 1, int); h.check()") + &reader), hosts);
+            let report = scratch.report("episode");
+            assert_eq!(report["outcome"], outcome);
+            assert_eq!(report["reason"].to_string().contains("both writer and reader"), name == "kv", "{report}");
+        }
+    }
+}

@@ -41,6 +41,8 @@ pub struct AssertionLines {
     unchecked: Option<(u64, String)>,
     /// When a check was first left half written, by a process that has gone since, and what it was.
     unended: Option<(u64, String)>,
+    /// By name, the histories that it has handed over. One with no completed operation so far has the time of the first.
+    histories: BTreeMap<String, Option<u64>>,
 }
 
 /// What some lines of a member call for.
@@ -209,10 +211,13 @@ impl AssertionLines {
 impl Member {
     /// When the first of its checks could not be made, and why.
     pub(super) fn first_unchecked(&self) -> Option<(u64, String)> {
-        let AssertionLines { lines, unchecked, unended, .. } = &self.assertion_lines;
+        let AssertionLines { lines, unchecked, unended, histories, .. } = &self.assertion_lines;
+        let idle = histories.iter().filter_map(|(name, idle_ns)| {
+            Some(((*idle_ns)?, format!("{name} checks nothing, since none of its operations completed")))
+        });
         let why = |what| format!("{what} of {} was not checked, since its line never ended", self.record.name);
         let unended = first_unended(lines, u64::MAX).into_iter().chain(unended.clone());
-        unended.map(|(at_ns, what)| (at_ns, why(what))).chain(unchecked.clone()).min()
+        unended.map(|(at_ns, what)| (at_ns, why(what))).chain(unchecked.clone()).chain(idle).min()
     }
 }
 
@@ -249,6 +254,7 @@ impl World {
                     let report = report.filter(|report| !ADVICE.contains(&&*report.message));
                     heard.news.extend(report.and_then(|report| self.note(slot, at_ns, &report)));
                     heard.histories.extend(history.is_some().then(flat));
+                    heard.news.extend(history.as_ref().and_then(|history| self.count_history(slot, at_ns, history)));
                     heard.news.extend(history.and_then(|history| self.check(slot, at_ns, &history)));
                 }
                 Err(error) if let Some(what) = check_in(&whole) => {
@@ -287,6 +293,39 @@ impl World {
     fn leave_unchecked(&mut self, slot: usize, at_ns: u64, why: String) -> Option<StopReason> {
         let first = &mut self.members[slot].assertion_lines.unchecked;
         first.is_none().then(|| StopReason::CutOff(Cause::Unchecked, first.insert((at_ns, why)).1.clone()))
+    }
+
+    /// The whole cluster hears of each name that a member uses.
+    fn count_history(&mut self, slot: usize, at_ns: u64, history: &History) -> Option<StopReason> {
+        if self.plan.episode.upgraded_from.is_some() {
+            return None;
+        }
+        let Member { record, assertion_lines: AssertionLines { histories, .. }, .. } = &mut self.members[slot];
+        let name = clipped(&history.name).to_owned();
+        let is_new = !histories.contains_key(&name);
+        if is_new && histories.len() >= MAX_ASSERTIONS {
+            let why =
+                format!("{} has histories of over {MAX_ASSERTIONS} names: use keys to tell them apart", record.name);
+            return self.leave_unchecked(slot, at_ns, why);
+        }
+        histories.entry(name.clone()).or_insert(Some(at_ns)).take_if(|_| history.has_completed_operation());
+        is_new.then_some(StopReason::HandedOver { member: record.index, name, at_ns })
+    }
+
+    /// Each member's operations are checked apart, which would miss a read that ignores another member's write.
+    pub(super) fn hear_hand_over(&mut self, member: u16, name: &str, at_ns: u64) {
+        let first = *self.history_owners.entry(name.to_owned()).or_insert(member);
+        if first != member {
+            let [first, second] = [first, member].map(|it| &self.plan.names[usize::from(it)]);
+            let why = format!(
+                "{name} cannot be checked, since both {first} and {second} have a part of it: \
+                record all operations in one member, or give the histories different names if they share no key"
+            );
+            self.findings.cut_off.get_or_insert_with(|| (Cause::Unchecked, why.clone()));
+            if let Some(slot) = self.slot_of(member) {
+                self.leave_unchecked(slot, at_ns, why);
+            }
+        }
     }
 
     /// A history counts as an `always`.

@@ -73,6 +73,12 @@ pub enum StopReason {
         volume: u32,
         bytes: bytes::Bytes,
     },
+    /// A member has handed over a history of this name for the first time.
+    HandedOver {
+        member: u16,
+        name: String,
+        at_ns: u64,
+    },
 }
 
 impl StopReason {
@@ -86,6 +92,7 @@ impl StopReason {
                 | Self::ForPeer { .. }
                 | Self::News { .. }
                 | Self::Relay { .. }
+                | Self::HandedOver { .. }
                 | Self::CutOff(..)
         )
     }
@@ -97,6 +104,7 @@ impl StopReason {
             Self::Relay { bytes, .. } => bytes.len() <= lockstep_device::layout::MAX_RELAY_BYTES,
             Self::Succeeded { member, .. }
             | Self::News { member, .. }
+            | Self::HandedOver { member, .. }
             | Self::WentOff { member, .. }
             | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,
             Self::ForPeer { from, to, .. } => usize::from(*from.max(to)) < members,
@@ -237,6 +245,7 @@ impl Control {
             | StopReason::CheckFiles
             | StopReason::News { .. }
             | StopReason::Relay { .. }
+            | StopReason::HandedOver { .. }
             | StopReason::CutOff(..) => {}
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {

@@ -41,7 +41,7 @@ use lockstep_episode::{Action, Branch, Fault, InForce};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 use switch::Switch;
@@ -74,6 +74,8 @@ pub struct World {
     ledger: ledger::Ledger,
     /// The pairs of members that have run commands in each other since both last booted, each way round.
     relaying: BTreeSet<(u16, u16)>,
+    /// By name, the first member of the cluster that has handed each history over.
+    history_owners: BTreeMap<String, u16>,
     findings: Findings,
     lineage: Lineage,
     services: services::Services,
@@ -101,6 +103,7 @@ impl World {
             lives: episode.members.iter().map(life::Life::new).collect(),
             ledger: Default::default(),
             relaying: BTreeSet::new(),
+            history_owners: BTreeMap::new(),
             findings: Findings::new(episode.members.len()),
             lineage,
             plan: Arc::new(plan),
@@ -177,6 +180,7 @@ impl World {
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
             StopReason::News { member, restarts, ref news } => self.hear_news(member, restarts, news, now_ns),
             StopReason::Relay { member, volume, ref bytes } => self.relay(member, volume, bytes, now_ns),
+            StopReason::HandedOver { member, ref name, at_ns } => self.hear_hand_over(member, name, at_ns),
             StopReason::Failed(ref failure) => self.hear_failure(failure),
             StopReason::CutOff(cause, ref reason) => {
                 _ = self.findings.cut_off.get_or_insert_with(|| (cause, reason.clone()))

@@ -34,6 +34,7 @@ impl World {
             branch: _,
             is_branch: _,
             assertions: _,
+            history_owners,
             relaying: _,
         } = self;
         let (count, here) =
@@ -53,6 +54,7 @@ impl World {
             ("members", lives.len() == count && (0..).zip(lives).all(|(index, life)| life.is_possible(index, count))),
             ("findings", findings.are_possible(count)),
             ("services", services.are_possible(&plan.episode, now_ns)),
+            ("histories", history_owners.values().all(|member| is_member(Some(*member)))),
             ("forks", lineage.is_possible(count)),
         ];
         checks.into_iter().try_for_each(|(what, holds)| holds.then_some(()).ok_or(what))

@@ -31,6 +31,10 @@ pub enum Finding<'a> {
 }
 
 impl History {
+    pub fn has_completed_operation(&self) -> bool {
+        self.operations.iter().any(|operation| operation.return_ns.is_some())
+    }
+
     pub fn check(&self) -> Finding<'_> {
         if self.operations.iter().any(|operation| operation.return_ns.is_some_and(|ns| ns < operation.call_ns)) {
             return Finding::Unchecked("an operation returns before its call");
