@@ -40,14 +40,15 @@ impl Books {
             {
                 check_files()?;
             }
-            self.act_on(shortcuts, slot, message.ok_or_else(|| self.world.members[slot].lost(garbled()))?)?;
+            let message = message.ok_or_else(|| self.world.members[slot].lost(garbled()))?;
+            self.act_on(shortcuts, slot, *span_ns.start(), message)?;
         }
         self.output.count_growth(slot);
         Ok(())
     }
 
-    fn act_on(&mut self, shortcuts: &Shortcuts, slot: usize, message: FromGuest) -> Flow {
-        self.recorder.record_message(&self.world, slot, &message)?;
+    fn act_on(&mut self, shortcuts: &Shortcuts, slot: usize, turn_ns: u64, message: FromGuest) -> Flow {
+        self.recorder.record_message(&self.world, slot, turn_ns, &message)?;
         let member = &mut self.world.members[slot];
         let index = member.record.index;
         let output_bytes = self.world.plan.episode.members[usize::from(index)].output_bytes;
@@ -163,7 +164,7 @@ impl Books {
                 let _ = self.host.learn_telltales(self.world.spec(slot), is_in_base, path);
                 if self
                     .recorder
-                    .has_room(self.world.members.len() * (SCAN_BYTES + found.count() * size_of::<[u64; 2]>()), 0)
+                    .has_room(self.world.members.len() * (SCAN_BYTES + found.count() * size_of::<[u64; 2]>()), turn_ns)
                 {
                     self.world.tell_all(&ToGuest::Telltales(vec![(file, found)]));
                 }

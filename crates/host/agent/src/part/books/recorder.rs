@@ -217,8 +217,8 @@ impl Recorder {
         self.kept_bytes <= MAX_KEPT_BYTES
     }
 
-    fn has_room_for(&mut self, path: &[u8]) -> bool {
-        self.files.has_seen(path) || self.has_room(PATH_BYTES + path.len(), 0)
+    fn has_room_for(&mut self, path: &[u8], now_ns: u64) -> bool {
+        self.files.has_seen(path) || self.has_room(PATH_BYTES + path.len(), now_ns)
     }
 
     /// Where a replay needs its next stop: at a memory kill, where it stops following, or where it should end and then
@@ -249,8 +249,8 @@ impl Recorder {
         }
     }
 
-    /// Sees each message of a guest before the part acts on it.
-    pub fn record_message(&mut self, world: &World, slot: usize, message: &FromGuest) -> Flow {
+    /// Sees each message of a guest before the part acts on it. The turn that sent it began at `turn_ns`.
+    pub fn record_message(&mut self, world: &World, slot: usize, turn_ns: u64, message: &FromGuest) -> Flow {
         let (at_ns, kind, bytes) = match *message {
             FromGuest::Packet { to, sent_ns, bytes, .. } => (sent_ns, to.into(), bytes),
             FromGuest::Output { stream, at_ns, bytes } => (at_ns, OUTPUT_KIND + stream as u32, bytes),
@@ -258,7 +258,7 @@ impl Recorder {
             FromGuest::Exited { code, at_ns, .. } => (at_ns, EXIT_KIND, &code.to_le_bytes()[..]),
             FromGuest::Assertions { at_ns, bytes, .. } => (at_ns, ASSERTIONS_KIND, bytes),
             FromGuest::Measured(bytes) => {
-                if self.has_room(bytes.len(), 0) {
+                if self.has_room(bytes.len(), turn_ns) {
                     self.members[slot].measured.extend(bytes);
                 }
                 return Ok(());
@@ -272,15 +272,15 @@ impl Recorder {
                 let how = format!("at {} in {}, {why}", seconds(member.activity.now_ns), member.record.name);
                 return Err(self.differ(how, Some(member.record.index)));
             }
-            FromGuest::BaseOpened { path } if self.has_room_for(absolute(path)) => {
+            FromGuest::BaseOpened { path } if self.has_room_for(absolute(path), turn_ns) => {
                 self.files.add_opening(absolute(path));
                 return Ok(());
             }
-            FromGuest::BaseUsed { path } if self.has_room_for(absolute(path)) => {
+            FromGuest::BaseUsed { path } if self.has_room_for(absolute(path), turn_ns) => {
                 self.files.add_use(absolute(path));
                 return Ok(());
             }
-            FromGuest::BaseSeen { look, inode, path } if self.has_room_for(absolute(path)) => {
+            FromGuest::BaseSeen { look, inode, path } if self.has_room_for(absolute(path), turn_ns) => {
                 let barred = self.files.add_look(absolute(path), look, inode);
                 self.add_bar(barred);
                 return Ok(());
