@@ -67,7 +67,8 @@ pub struct Namespace {
     pub(crate) addresses: Vec<Address>,
     /// The longest prefix first, and then the lowest metric.
     routes: Vec<Route>,
-    pub forwards_v6: bool,
+    /// A copy of its setting, which every packet needs.
+    pub(crate) forwards_v6: bool,
     pub(crate) settings: BTreeMap<(Scope, &'static str), u32>,
     /// For IPv4 and for IPv6, whether what a bridge passes on meets the rules.
     pub filters_bridges: [bool; 2],

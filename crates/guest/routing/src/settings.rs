@@ -1,12 +1,16 @@
 //! The numbers that a namespace keeps for each link, and for all of them, under the names of Linux's `conf` folders.
+//!
+//! The names of IPv6's begin with `v6/`.
 
 use crate::{LOOPBACK, Namespace};
 use alloc::vec::Vec;
 use core::net::IpAddr;
 
 pub const ARP_IGNORE: &str = "arp_ignore";
-pub const DISABLE_IPV6: &str = "disable_ipv6";
+pub const ACCEPT_REDIRECTS: &str = "accept_redirects";
+pub const DISABLE_IPV6: &str = "v6/disable_ipv6";
 pub const FORWARDING: &str = "forwarding";
+pub const FORWARDING_V6: &str = "v6/forwarding";
 pub const ROUTE_LOCALNET: &str = "route_localnet";
 pub const RP_FILTER: &str = "rp_filter";
 
@@ -26,15 +30,30 @@ impl Namespace {
     }
 
     pub fn set_setting(&mut self, scope: Scope, name: &'static str, value: u32) {
+        self.replace_setting(scope, name, self.setting(scope, name).unwrap_or(0), value);
+    }
+
+    /// For a setting whose first value may not be 0.
+    pub fn replace_setting(&mut self, scope: Scope, name: &'static str, old: u32, value: u32) {
         let links = Vec::from_iter(self.links().iter().map(|link| link.index));
         let had_v6 = Vec::from_iter(links.iter().map(|&link| self.has_v6(link)));
-        if scope == Scope::All && [DISABLE_IPV6, FORWARDING].contains(&name) {
-            self.settings.retain(|&(_, other), _| other != name);
-            self.settings.insert((Scope::Default, name), value);
-        } else if scope == Scope::Default && [DISABLE_IPV6, FORWARDING].contains(&name) {
-            // These two leave the links that there are as they were.
-            let old = self.setting(scope, name).unwrap_or(0);
-            links.iter().for_each(|&link| _ = self.settings.entry((Scope::Link(link), name)).or_insert(old));
+        match (scope, name) {
+            (Scope::All, FORWARDING) if value == old => {}
+            (Scope::All, DISABLE_IPV6 | FORWARDING | FORWARDING_V6) => {
+                self.settings.retain(|&(_, other), _| other != name);
+                self.settings.insert((Scope::Default, name), value);
+                if name == FORWARDING {
+                    self.settings.insert((Scope::All, ACCEPT_REDIRECTS), (value == 0).into());
+                }
+            }
+            // These leave the links that there are as they were.
+            (Scope::Default, _) if name == FORWARDING || name.starts_with("v6/") => {
+                links.iter().for_each(|&link| _ = self.settings.entry((Scope::Link(link), name)).or_insert(old));
+            }
+            _ => {}
+        }
+        if (scope, name) == (Scope::All, FORWARDING_V6) {
+            self.forwards_v6 = value != 0;
         }
         self.settings.insert((scope, name), value);
         for (link, had_v6) in links.into_iter().zip(had_v6) {

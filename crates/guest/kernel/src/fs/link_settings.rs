@@ -1,6 +1,6 @@
 //! The `conf` folders of `/proc/sys/net`, with the settings of each link of the opener's namespace.
 
-use super::network::{kept, switch};
+use super::network::kept;
 use crate::{
     ns,
     prelude::*,
@@ -9,7 +9,7 @@ use crate::{
         tree::{Body, Name},
     },
 };
-use lockstep_routing::settings::{ARP_IGNORE, DISABLE_IPV6, FORWARDING, ROUTE_LOCALNET, RP_FILTER, Scope};
+use lockstep_routing::settings::{ACCEPT_REDIRECTS, ARP_IGNORE, DISABLE_IPV6, FORWARDING, FORWARDING_V6, ROUTE_LOCALNET, RP_FILTER, Scope};
 
 /// Its key, which is its name after any `/`, its first value, and the least and the greatest that it can have here.
 type Setting = (&'static str, u32, [u32; 2]);
@@ -19,7 +19,7 @@ const ANY: [u32; 2] = [0, u32::MAX];
 /// No packet is a redirect or has a source route, nothing is logged, and no neighbour learns from another's question.
 pub const V4: &[Setting] = &[
     ("accept_local", 0, [0, 0]),
-    ("accept_redirects", 1, ANY),
+    (ACCEPT_REDIRECTS, 1, ANY),
     ("accept_source_route", 0, ANY),
     ("arp_announce", 0, ANY),
     ("arp_filter", 0, [0, 0]),
@@ -39,21 +39,20 @@ pub const V4: &[Setting] = &[
 
 /// No router advertises itself, and no address is found to be a duplicate. Only the `forwarding` of all links forwards.
 pub const V6: &[Setting] = &[
-    ("accept_dad", 1, ANY),
-    ("accept_ra", 1, ANY),
+    ("v6/accept_dad", 1, ANY),
+    ("v6/accept_ra", 1, ANY),
     ("v6/accept_redirects", 1, ANY),
     ("v6/accept_source_route", 0, ANY),
-    ("autoconf", 1, ANY),
+    ("v6/autoconf", 1, ANY),
     (DISABLE_IPV6, 0, ANY),
-    ("enhanced_dad", 1, ANY),
+    ("v6/enhanced_dad", 1, ANY),
     (FORWARDING_V6, 0, ANY),
-    ("ndisc_notify", 0, ANY),
-    ("proxy_ndp", 0, [0, 0]),
-    ("router_solicitations", 0, ANY),
-    ("use_tempaddr", 0, ANY),
+    ("v6/ndisc_notify", 0, ANY),
+    ("v6/proxy_ndp", 0, [0, 0]),
+    ("v6/router_solicitations", 0, ANY),
+    ("v6/use_tempaddr", 0, ANY),
 ];
 
-const FORWARDING_V6: &str = "v6/forwarding";
 const SHARED_SCOPES: [(&str, Scope); 2] = [("all", Scope::All), ("default", Scope::Default)];
 
 /// A version's `conf`.
@@ -62,7 +61,7 @@ pub struct Scopes(pub &'static [Setting]);
 /// A folder there.
 struct Settings(&'static [Setting], Scope);
 
-fn name_in(key: &str) -> &str {
+pub(super) fn name_in(key: &str) -> &str {
     key.split_once('/').map_or(key, |(_, name)| name)
 }
 
@@ -85,9 +84,7 @@ impl Generator for Settings {
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
-        Some(match (self.1, *self.0.iter().find(|(key, ..)| name_in(key).as_bytes() == name)?) {
-            (Scope::All, (FORWARDING_V6, ..)) => switch(|tables| &mut tables.forwards_v6),
-            (scope, (key, first, [least, greatest])) => kept(scope, key, first, least..=greatest),
-        })
+        let (key, first, [least, greatest]) = *self.0.iter().find(|(key, ..)| name_in(key).as_bytes() == name)?;
+        Some(kept(self.1, key, first, least..=greatest))
     }
 }

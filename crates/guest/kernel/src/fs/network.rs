@@ -1,6 +1,6 @@
 //! A network namespace's files: `/proc/PID/net`, `/proc/sys/net` and `/sys/class/net`.
 
-use super::link_settings::{Scopes, V4, V6};
+use super::link_settings::{Scopes, V4, V6, name_in};
 use crate::{
     machine, net,
     ns::{self, NetNamespace},
@@ -221,10 +221,11 @@ pub(super) fn kept(scope: Scope, name: &'static str, first: u32, range: RangeInc
         move |namespace| [namespace.network.tables().setting(scope, name).unwrap_or(first)],
         move |NetNamespace { network, .. }, [value]| {
             if !range.contains(&value) {
-                machine::unsupported(&format!("sysctl {name} = {value}"), Errno::EINVAL);
+                machine::unsupported(&format!("sysctl {} = {value}", name_in(name)), Errno::EINVAL);
                 return None;
             }
-            network.topology.borrow_mut()[network.id].set_setting(scope, name, value);
+            let old = network.tables().setting(scope, name).unwrap_or(first);
+            network.topology.borrow_mut()[network.id].replace_setting(scope, name, old, value);
             Some(())
         },
     )
