@@ -94,6 +94,7 @@ impl Topology {
         let mut journey = Journey { topology: self, now_ns, packet, has_left: false };
         journey.hook(at, Hook::Output, 0, link)?;
         journey.hook(at, Hook::Postrouting, 0, link)?;
+        journey.count_sent((at, link));
         let (mut copies, mut hearers) = (Vec::new(), Vec::from_iter(audience.sender.then_some((at, link))));
         if audience.others && self.link((at, link)).kind == Kind::Cluster && self.link((at, link)).is_up {
             copies.extend(self.other_members().map(|index| (Destination::Member(index), packet.bytes().into())));
@@ -104,6 +105,9 @@ impl Topology {
             let mut copy = packet.clone();
             copy.context = if hearer == (at, link) { copy.context } else { Context::default() };
             let mut journey = Journey { topology: self, now_ns, packet: &mut copy, has_left: true };
+            if hearer != (at, link) {
+                journey.count_received(hearer);
+            }
             if [Hook::Prerouting, Hook::Input].into_iter().all(|hook| journey.hook(namespace, hook, index, 0).is_ok()) {
                 copies.push((Destination::Namespace(namespace), copy.into_bytes()));
             }
@@ -113,6 +117,14 @@ impl Topology {
 }
 
 impl Journey<'_, '_> {
+    fn count_sent(&mut self, (at, link): LinkId) {
+        self.topology[at].link_mut(link).sent.add(link, self.packet.bytes());
+    }
+
+    fn count_received(&mut self, (at, link): LinkId) {
+        self.topology[at].link_mut(link).received.add(link, self.packet.bytes());
+    }
+
     /// Returns whether the destination was changed.
     #[inline]
     fn hook(&mut self, at: NamespaceId, hook: Hook, in_link: u32, out_link: u32) -> Step<bool> {
@@ -168,8 +180,10 @@ impl Journey<'_, '_> {
         loop {
             self.hook(at, Hook::Postrouting, in_link, way.link)?;
             self.has_left = true;
+            self.count_sent((at, way.link));
             let entry = match (way.next_hop, self.topology.link((at, way.link)).kind) {
                 (None, _) if self.topology[at].loops() => {
+                    self.count_received((at, LOOPBACK));
                     self.hook(at, Hook::Prerouting, LOOPBACK, 0)?;
                     return self.hook(at, Hook::Input, LOOPBACK, 0).and(Ok(Destination::Namespace(at)));
                 }
@@ -189,6 +203,7 @@ impl Journey<'_, '_> {
 
     /// Gives the way on, unless the packet is for the namespace that it enters.
     fn enter(&mut self, Entry { link: id @ (at, link), is_prerouted }: Entry) -> Step<Option<Way>> {
+        self.count_received(id);
         if !is_prerouted {
             self.hook(at, Hook::Prerouting, link, 0)?;
         }
@@ -225,6 +240,12 @@ impl Journey<'_, '_> {
                 let is_there = came_by.and_then(|_| self.find(sender, None, neighbour)).is_some();
                 return Err(if is_there { Fate::Lost } else { Fate::Bounces(sender.0, Unreachable::Neighbour) });
             };
+            port.into_iter().for_each(|port| self.count_received(port));
+            if let Kind::Veth(last_port) = self.topology.link(hearer).kind
+                && last_port != sender
+            {
+                self.count_sent(last_port);
+            }
             let at = port.unwrap_or(hearer).0;
             let mark = if at == sender.0 { self.packet.context.mark } else { 0 };
             self.packet.context = Context::default();

@@ -19,7 +19,7 @@ pub mod settings;
 
 pub use ipnet::IpNet;
 pub use journey::{Audience, Fate};
-pub use links::{Change, Kind, Link};
+pub use links::{Change, Kind, Link, Traffic};
 pub use lockstep_netfilter::{Context, LOOPBACK, Packet, Rejection};
 pub use lockstep_netlink::Refusal;
 pub use namespace::{Address, Namespace, Route, RouteKind};

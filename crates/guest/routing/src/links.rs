@@ -36,6 +36,24 @@ pub struct Link {
     pub master: Option<u32>,
     /// Its bridge may send a packet back out of it.
     pub is_hairpin: bool,
+    pub received: Traffic,
+    pub sent: Traffic,
+}
+
+/// A batch of TCP segments counts as one packet, as it does with Linux's offloads.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub packets: u64,
+    /// With the header of a frame for each packet, but on the loopback link.
+    pub bytes: u64,
+}
+
+impl Traffic {
+    pub(crate) fn add(&mut self, link: u32, packet: &[u8]) {
+        let header_bytes = if link == crate::LOOPBACK { 0 } else { linux_raw_sys::if_ether::ETH_HLEN };
+        self.packets += 1;
+        self.bytes += packet.len() as u64 + u64::from(header_bytes);
+    }
 }
 
 /// What is to differ about a link.
@@ -70,6 +88,8 @@ impl Link {
             kept_flags,
             master,
             is_hairpin,
+            received: Traffic::default(),
+            sent: Traffic::default(),
         }
     }
 

@@ -30,9 +30,9 @@ static void each_write_reaches_its_links(void) {
 static void a_router_takes_no_redirects(void) {
     OK(unshare(CLONE_NEWNET));
     write_to("ipv4", "all", "forwarding", 0), write_to("ipv4", "all", "forwarding", 1);
-    SAME(atoi(get("/proc/sys/net/ipv4/conf/all/accept_redirects")), 0);
+    EQ(atoi(get("/proc/sys/net/ipv4/conf/all/accept_redirects")), 0);
     write_to("ipv4", "all", "forwarding", 0);
-    SAME(atoi(get("/proc/sys/net/ipv4/conf/all/accept_redirects")), 1);
+    EQ(atoi(get("/proc/sys/net/ipv4/conf/all/accept_redirects")), 1);
 }
 
 int main(void) {

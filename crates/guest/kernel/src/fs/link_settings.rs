@@ -9,7 +9,9 @@ use crate::{
         tree::{Body, Name},
     },
 };
-use lockstep_routing::settings::{ACCEPT_REDIRECTS, ARP_IGNORE, DISABLE_IPV6, FORWARDING, FORWARDING_V6, ROUTE_LOCALNET, RP_FILTER, Scope};
+use lockstep_routing::settings::{
+    ACCEPT_REDIRECTS, ARP_IGNORE, DISABLE_IPV6, FORWARDING, FORWARDING_V6, ROUTE_LOCALNET, RP_FILTER, Scope,
+};
 
 /// Its key, which is its name after any `/`, its first value, and the least and the greatest that it can have here.
 type Setting = (&'static str, u32, [u32; 2]);

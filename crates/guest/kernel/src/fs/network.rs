@@ -30,8 +30,8 @@ pub struct Tables(pub Rc<NetNamespace>);
 /// `/sys/class/net`, of the reader's namespace.
 pub struct Links;
 
-/// A link's folder there, by its index.
-struct LinkFiles(Rc<NetNamespace>, u32);
+/// A link's folder there, by its index, or the folder of its counters.
+struct LinkFiles(Rc<NetNamespace>, u32, &'static [(&'static str, Describe)]);
 
 /// One of the stack's [`Sysctls`], with the values that Linux allows.
 macro_rules! number {
@@ -182,7 +182,22 @@ const LINK_FILES: &[(&str, Describe)] = &[
     ("mtu", |topology, id| topology.link(id).mtu.to_string()),
     ("operstate", |topology, id| topology.state(id).1.into()),
     ("speed", |_, _| "10000".into()),
+    (COUNTERS_FOLDER, |_, _| String::new()),
     ("type", |topology, id| topology.link(id).hardware_kind().to_string()),
+];
+
+const COUNTERS_FOLDER: &str = "statistics";
+const COUNTER_FILES: &[(&str, Describe)] = &[
+    ("collisions", |_, _| "0".into()),
+    ("multicast", |_, _| "0".into()),
+    ("rx_bytes", |topology, id| topology.link(id).received.bytes.to_string()),
+    ("rx_dropped", |_, _| "0".into()),
+    ("rx_errors", |_, _| "0".into()),
+    ("rx_packets", |topology, id| topology.link(id).received.packets.to_string()),
+    ("tx_bytes", |topology, id| topology.link(id).sent.bytes.to_string()),
+    ("tx_dropped", |_, _| "0".into()),
+    ("tx_errors", |_, _| "0".into()),
+    ("tx_packets", |topology, id| topology.link(id).sent.packets.to_string()),
 ];
 
 /// A setting of the opener's namespace, which is one line of text.
@@ -353,17 +368,20 @@ impl Generator for Links {
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let namespace = ns::current().net.clone();
         let index = namespace.network.tables().link_named(name).ok()?.index;
-        Some(folder(LinkFiles(namespace, index)))
+        Some(folder(LinkFiles(namespace, index, LINK_FILES)))
     }
 }
 
 impl Generator for LinkFiles {
     fn names(&self) -> Vec<Name> {
-        LINK_FILES.iter().map(|(name, _)| name_of(name)).collect()
+        self.2.iter().map(|(name, _)| name_of(name)).collect()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
-        let (_, describe) = LINK_FILES.iter().find(|it| it.0.as_bytes() == name)?;
+        let (name, describe) = self.2.iter().find(|it| it.0.as_bytes() == name)?;
+        if *name == COUNTERS_FOLDER {
+            return Some(folder(LinkFiles(self.0.clone(), self.1, COUNTER_FILES)));
+        }
         let (network, index) = (self.0.network.clone(), self.1);
         Some(text(move || {
             network.tables().link(index)?;

@@ -10,7 +10,7 @@ use alloc::collections::BTreeSet;
 use core::net::{IpAddr, SocketAddr};
 use lockstep_netstack::{IpFamily, Protocol, State, Summary};
 use lockstep_routing::{
-    Address, LOOPBACK, Link, Route, RouteKind,
+    Address, LOOPBACK, Link, Route, RouteKind, Traffic,
     settings::{FORWARDING, Scope},
 };
 
@@ -131,7 +131,9 @@ fn groups_v6(network: &Network) -> String {
 
 /// The stack keeps no counts of packets, so all are zero.
 fn devices(network: &Network) -> String {
-    let line = |link: &Link| format!("{:>6}:{}\n", name_of(network, link.index), "       0".repeat(16));
+    let columns = |it: Traffic| format!(" {:7} {:7}{}", it.bytes, it.packets, "    0".repeat(6));
+    let line =
+        |link: &Link| format!("{:>6}:{}{}\n", name_of(network, link.index), columns(link.received), columns(link.sent));
     let lines: String = network.tables().links().iter().map(line).collect();
     format!(
         "Inter-|   Receive                                                |  Transmit\n \

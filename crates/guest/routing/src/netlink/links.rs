@@ -22,7 +22,20 @@ struct Fixed {
     flags_mask: u32,
 }
 
+/// How many counters Linux 6.1 has in `rtnl_link_stats64`, and in `rtnl_link_stats`. Those after the first four stay at zero.
+const COUNTERS: [usize; 2] = [25, 24];
+
 pub fn describe(topology: &Topology, id: LinkId) -> Body {
+    let crate::Link { received, sent, .. } = topology.link(id);
+    let mut counters = [0; COUNTERS[0]];
+    counters[..4].copy_from_slice(&[received.packets, sent.packets, received.bytes, sent.bytes]);
+    describe_settings(topology, id)
+        .with(IFLA_STATS64 as u32, counters.as_bytes())
+        .with(IFLA_STATS as u32, counters.map(|count| count as u32)[..COUNTERS[1]].as_bytes())
+}
+
+/// All that a subscriber hears of when it changes.
+pub fn describe_settings(topology: &Topology, id: LinkId) -> Body {
     let link = topology.link(id);
     let peer = if let Kind::Veth(peer) = link.kind { Some(peer) } else { None };
     let port = link.master.map(|_| Body::default().with(IFLA_BRPORT_MODE as u32, &[link.is_hairpin.into()]).0);

@@ -123,7 +123,8 @@ impl Snapshot {
             groups & if wire::family_of([0; 4].into()) == body.0[0] { v4 } else { v6 } != 0
         };
         // A link is known by its index. An address or a route is only ever added or deleted.
-        let links = links::describe_all(topology, namespace, 0).into_iter().filter(|_| groups & RTMGRP_LINK != 0);
+        let links = topology[namespace].links().iter().filter(|_| groups & RTMGRP_LINK != 0);
+        let links = links.map(|link| links::describe_settings(topology, (namespace, link.index)));
         let addresses = addresses::describe_all(&topology[namespace]).into_iter();
         let routes = routes::describe_all(topology, namespace).into_iter();
         let addresses = addresses.filter(|body| has(body, [RTMGRP_IPV4_IFADDR, RTMGRP_IPV6_IFADDR]));
