@@ -81,6 +81,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Link faults, beside netem](link-faults.md): *partly replaced by [tcp-segments.md](tcp-segments.md)*
 - [TCP in segments, at the price of batches](tcp-segments.md)
 - [Networks inside a member](pod-networks.md): *partly replaced by [netfilter.md](netfilter.md)*
+- [Enforcing NetworkPolicy](network-policies.md)
 - [Netfilter](netfilter.md)
 - [The kubeadm example](kubeadm.md)
 - [The stock cluster's images come unpacked](unpacked-images.md)
@@ -91,6 +92,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [When a failure ends the episode](verdict-rules.md)
 - [When a killed verdict member fails its episode](killed-verdict-member.md)
 - [Where a history is checked](history-checker.md)
+- [Histories that prove nothing](histories-that-prove-nothing.md)
 - [Serving Antithesis's SDKs](antithesis-sdks.md)
 - [Running Compose files](compose.md)
 - [Volumes that members share](shared-volumes.md)

@@ -297,7 +297,7 @@ impl World {
 
     /// The whole cluster hears of each name that a member uses.
     fn count_history(&mut self, slot: usize, at_ns: u64, history: &History) -> Option<StopReason> {
-        if self.plan.episode.upgraded_from.is_some() {
+        if self.plan.episode.predates(5) {
             return None;
         }
         let Member { record, assertion_lines: AssertionLines { histories, .. }, .. } = &mut self.members[slot];
