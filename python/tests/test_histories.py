@@ -55,7 +55,7 @@ BROKEN = "linearizable"
         ("in_child('forkserver'); h.read_all(dict)", "was not forked"),
         ("import pickle; pickle.dumps(h)", "exited with 1"),
         ("import copy; g = copy.copy(h); in_child('fork'); g.read_all(dict)", BROKEN),
-        ("fault(clock={'member': 'm', 'ahead': '1s', 'drift': None}, optional=None)", None),
+        ("fault(clock={'member': 'm', 'ahead': '1s', 'drift': None}, optional=None); write()", None),
     ],
 )
 def test_a_driver_gets_the_verdict_of_what_it_did(
