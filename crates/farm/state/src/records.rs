@@ -72,6 +72,10 @@ impl Records {
         self.range(&under(folder)).map(|(key, _)| &key[folder.len()..])
     }
 
+    pub(crate) fn text(&self, key: &str) -> Option<&str> {
+        self.0.get(key).map(|value| &**value)
+    }
+
     pub fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
         Ok(self.0.get(key).map(|value| serde_json::from_str(value)).transpose()?)
     }

@@ -3,12 +3,20 @@
 use crate::{Records, Write};
 use lockstep_api::{FarmId, Position};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A position from before so many terms is taken on trust.
 const TERMS_KEPT: usize = 1000;
 
 /// The folder of the records that say which tokens are revoked. Every epoch carries them on.
 pub const REVOCATIONS: &str = "revoked-1/";
+
+/// The folder of hosts' records.
+pub const HOSTS: &str = "host/";
+/// The folder of the records that say where clusters are.
+pub const CLUSTERS: &str = "cluster/";
+/// These are true of machines, which no restore sets back. So the state knows which entry last changed each.
+const DATED: [&str; 2] = [HOSTS, CLUSTERS];
 
 /// A controller that would lead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +70,9 @@ pub struct State {
     pub leader: Option<Candidate>,
     pub(crate) earlier_leases_are_over: bool,
     pub records: Records,
+    /// The entry that last changed each record in [`DATED`], in any epoch. Formats up to 6 had none.
+    #[serde(default)]
+    last_changes: BTreeMap<String, u64>,
 }
 
 impl State {
@@ -81,12 +92,45 @@ impl State {
             leader,
             earlier_leases_are_over: true,
             records,
+            last_changes: BTreeMap::new(),
         }
     }
 
     pub(crate) fn in_epoch(self, epoch: u64) -> Self {
+        let keys =
+            DATED.iter().flat_map(|folder| self.records.names(folder).map(move |name| format!("{folder}{name}")));
+        let last_changes = keys.filter_map(|key| self.last_change(&key).map(|entry| (key, entry))).collect();
         let anew = Self::new(self.farm, self.term.max(epoch), self.records, self.began_s);
-        Self { epoch, entry: epoch, changed: epoch, ..anew }
+        Self { epoch, entry: epoch, changed: epoch, last_changes, ..anew }
+    }
+
+    /// The entry that last changed a host's or a cluster's record. One of an earlier format is as late as its state.
+    fn last_change(&self, key: &str) -> Option<u64> {
+        self.records.text(key).map(|_| self.last_changes.get(key).copied().unwrap_or(self.changed))
+    }
+
+    /// Takes a host's or a cluster's record from another state of the farm, if that has a later one.
+    pub fn take_if_later(&mut self, key: String, other: &Self) {
+        let later = other.last_change(&key).filter(|entry| Some(*entry) > self.last_change(&key));
+        if let Some((entry, text)) = later.zip(other.records.text(&key)) {
+            self.last_changes.insert(key.clone(), entry);
+            self.records.apply([Write::Put(key, text.to_owned())]);
+        }
+    }
+
+    /// Whether the farm has been restored since a host's or a cluster's record last changed.
+    pub fn is_restored_since(&self, key: &str) -> bool {
+        self.restored_at_s().is_some() && self.last_change(key).is_some_and(|entry| entry < self.epoch)
+    }
+
+    fn note_change(&mut self, write: &Write) {
+        match write {
+            Write::Put(key, _) if DATED.iter().any(|folder| key.starts_with(folder)) => {
+                self.last_changes.insert(key.clone(), self.entry);
+            }
+            Write::Delete(key) => drop(self.last_changes.remove(key)),
+            Write::Put(..) | Write::DeleteRange(_) => {}
+        }
     }
 
     /// For an import. None of its own positions gets a date before this one.
@@ -159,6 +203,7 @@ impl State {
         }
         if !entry.writes.is_empty() {
             (self.changed, self.changed_at_us) = (self.entry, self.changed_at_us.max(entry.date_us));
+            entry.writes.iter().for_each(|write| self.note_change(write));
             self.records.apply(entry.writes);
         }
     }

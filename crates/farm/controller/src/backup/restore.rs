@@ -138,9 +138,7 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     }
     if fence.found.farm == farm {
         farm::keep_revocations(&mut state, &fence.found)?;
-    }
-    if fence.found.follows(state.position()) {
-        farm::keep_whereabouts(&mut state.records, &fence.found.records)?;
+        farm::keep_whereabouts(&mut state, &fence.found)?;
     }
     // A farm that was begun in the store by mistake is given up, and those that were given up stay so.
     let others = fence.found.records.names(FORGOTTEN).flat_map(str::parse).chain([fence.found.farm]);

@@ -6,6 +6,7 @@ mod faulty;
 mod interruptions;
 mod late_writes;
 mod records;
+mod restores;
 mod starting;
 mod storage;
 

@@ -1,20 +1,16 @@
 //! What a restore cannot set back, since it is true of the machines.
 
-use super::state::{CLUSTER_FOLDER, ClusterRecord, HostRecord, Origin, host_key};
+use super::state::{CLUSTER_FOLDER, ClusterRecord, HOST_FOLDER, HostRecord, Origin, host_key};
 use crate::store::Write;
 use lockstep_api::Result;
-use lockstep_state::Records;
-use serde_json::value::RawValue;
+use lockstep_state::{Records, State};
 
-/// Gives a backup's records the hosts of later ones, and the later places and clocks of its callers' clusters.
-pub fn keep_whereabouts(records: &mut Records, later: &Records) -> Result<()> {
-    for (name, host) in later.all::<Box<RawValue>>(&host_key(""))? {
-        records.apply([Write::put(host_key(&name), &host)]);
-    }
-    for (id, cluster) in later.all::<ClusterRecord>(CLUSTER_FOLDER)? {
-        let key = format!("{CLUSTER_FOLDER}{id}");
-        if matches!(cluster.origin, Origin::Caller { .. }) && records.get::<ClusterRecord>(&key)?.is_some() {
-            records.apply([Write::put(key, &cluster)]);
+/// Gives a backup's state the hosts, and the places and clocks of its callers' clusters, of which the store's are later.
+pub fn keep_whereabouts(state: &mut State, found: &State) -> Result<()> {
+    found.records.names(HOST_FOLDER).for_each(|name| state.take_if_later(host_key(name), found));
+    for (id, cluster) in state.records.all::<ClusterRecord>(CLUSTER_FOLDER)? {
+        if matches!(cluster.origin, Origin::Caller { .. }) {
+            state.take_if_later(format!("{CLUSTER_FOLDER}{id}"), found);
         }
     }
     Ok(())
@@ -22,7 +18,7 @@ pub fn keep_whereabouts(records: &mut Records, later: &Records) -> Result<()> {
 
 /// A backup's drain may have been undone since, and the host filled again. So it goes on, but fails no cluster.
 pub fn drop_drain_deadlines(records: &mut Records) -> Result<()> {
-    for (name, mut host) in records.all::<HostRecord>(&host_key(""))? {
+    for (name, mut host) in records.all::<HostRecord>(HOST_FOLDER)? {
         if host.drain.only_while.is_none() && host.drain.deadline_ms.take().is_some() {
             records.apply([Write::put(host_key(&name), &host)]);
         }

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-pub const HOST_FOLDER: &str = "host/";
+pub const HOST_FOLDER: &str = lockstep_state::HOSTS;
 
 #[derive(Serialize, Deserialize)]
 pub struct HostRecord {

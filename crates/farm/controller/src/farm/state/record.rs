@@ -10,7 +10,7 @@ use lockstep_episode::PlanNs;
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, time::Duration};
 
-pub const CLUSTER_FOLDER: &str = "cluster/";
+pub const CLUSTER_FOLDER: &str = lockstep_state::CLUSTERS;
 pub const ENDED_FOLDER: &str = "ended/";
 /// The term of each such cluster's ending. Earlier versions stored none.
 pub const ENDING_FOLDER: &str = "ending/";

@@ -17,18 +17,18 @@ use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use std::{collections::BTreeMap, pin::pin};
 
 #[derive(Clone, Default)]
-struct Bucket(Arc<InMemory>);
+pub(super) struct Bucket(pub Arc<InMemory>);
 
 impl Bucket {
-    fn objects(&self) -> Objects {
+    pub fn objects(&self) -> Objects {
         Objects::new(self.0.clone(), None)
     }
 
-    fn copy(&self) -> Self {
+    pub fn copy(&self) -> Self {
         Self(self.0.fork().into())
     }
 
-    async fn state(&self) -> Option<State> {
+    pub async fn state(&self) -> Option<State> {
         Follower::new(self.objects().state()).look().await.ok()?.cloned()
     }
 
@@ -48,7 +48,7 @@ impl Bucket {
 }
 
 /// Does the work as the leader of the log among these objects.
-async fn lead<T>(objects: Objects, work: impl AsyncFnOnce(&Arc<Leader>) -> Result<T>) -> Result<T> {
+pub(super) async fn lead<T>(objects: Objects, work: impl AsyncFnOnce(&Arc<Leader>) -> Result<T>) -> Result<T> {
     let (mut follower, stores) = (Follower::new(objects.state()), Stores::on(objects, tempfile::tempdir()?));
     let candidate = Candidate { url: "here".to_owned(), lock: rand::random(), home: None, renews: false };
     follower.look().await?;
@@ -64,12 +64,12 @@ async fn lead<T>(objects: Objects, work: impl AsyncFnOnce(&Arc<Leader>) -> Resul
     tokio::select! { biased; done = serve => done, Err(error) = writer.run() => Err(error) }
 }
 
-fn grant(team: &str) -> Grant {
+pub(super) fn grant(team: &str) -> Grant {
     Grant { team: team.parse().unwrap(), can: [Right::Read].into() }
 }
 
 /// A farm with a batch and two tokens, and its backup.
-async fn farm() -> (Bucket, Bucket) {
+pub(super) async fn farm() -> (Bucket, Bucket) {
     let (store, backup) = <(Bucket, Bucket)>::default();
     Follower::new(store.objects().state()).begin(State::new(FarmId(1), 0, Records::default(), 0)).await.unwrap();
     let work = async |leader: &Arc<Leader>| {
