@@ -94,7 +94,12 @@ impl Mock {
         let version = link::VERSION.to_string();
         let mut socket = timeout(SILENCE, self.client.socket(&["link", &version], &[])).await.ok()?.ok()?;
         let parts = Vec::from_iter(self.parts.clone());
-        let mut news = vec![ToController::Hello { agent: self.agent.clone(), load: self.load(true), parts }];
+        let mut news = vec![ToController::Hello {
+            agent: self.agent.clone(),
+            load: self.load(true),
+            parts,
+            moved: <_>::default(),
+        }];
         let (mut beats, [mut silence, mut unreported]) = (interval(EARLY_REPORTS.0), [Duration::ZERO; 2]);
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {

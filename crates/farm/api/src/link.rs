@@ -8,12 +8,13 @@
 
 use crate::{
     ClusterId, ErrorKind, KeepPasses, LogQuery, MemberState, Outcome, Record, Result,
-    moving::{Fenced, Step},
+    moving::{Fenced, Standing, Step},
 };
 use bytes::Bytes;
 use lockstep_episode::{Branch, Episode, FaultLine, PrefixKey, SharedPoint};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
+    collections::HashMap,
     io,
     net::{IpAddr, SocketAddr, UdpSocket},
     time::Duration,
@@ -53,6 +54,8 @@ pub enum ToController {
         agent: Agent,
         load: Load,
         parts: Vec<(ClusterId, PartState)>,
+        /// Of those parts, the ones that a move has touched.
+        moved: HashMap<ClusterId, Standing>,
     },
     Load(Load),
     Changed {
@@ -66,6 +69,8 @@ pub enum ToController {
     },
     /// The last message on a link that has gone quiet. The agent lives, and so keeps its whole lease.
     Redialling,
+    /// It has removed a fenced part, since the store's record is not of that.
+    Dropped(ClusterId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -403,7 +408,6 @@ pub enum Answer {
     Record(Box<Record>),
     Spec(Box<LaunchSpec>),
     Fenced(Fenced),
-    Undecided(crate::moving::Undecided),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

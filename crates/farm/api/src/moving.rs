@@ -3,20 +3,12 @@
 use crate::link::Agent;
 use serde::{Deserialize, Serialize};
 
-/// Names one assignment of a cluster to hosts. The first is the default, and each move draws another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement(pub u64);
+pub use lockstep_moving::{Change, Event, Fate, Finding, Placement, Recorded, Register, Standing, Try};
 
-impl Placement {
-    pub fn is_first(&self) -> bool {
-        *self == Self::default()
-    }
-}
-
-/// One try at a move. It has happened if the store names `to` as the cluster's placement.
+/// One try at a move, and where it leads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Move {
-    pub to: Placement,
+    pub id: Try,
     /// Every part's agent afterwards.
     pub agents: Vec<Agent>,
 }
@@ -33,15 +25,12 @@ pub enum Step {
     /// The same, but after that moment it cuts them.
     CutStreams,
     /// Fences a part at the fork stop that this lease keeps. It is refused while a caller is being served.
-    Fence { lease: u64, from: Placement, attempt: Move },
+    Fence { lease: u64, attempt: Move },
     /// Takes a fenced part's snapshot.
     Pack,
     /// Makes a prepared part from that snapshot, and leaves it fenced too. It waits longer for a transfer that seems to
     /// have stalled for each earlier try that has failed.
     Arrive { attempt: Move, failures: u32 },
-    /// For a farm that may have missed moves: answers with a spec that has the present agents.
-    /// A fenced part answers with [`Undecided`], and refuses once it has been left behind.
-    Locate,
 }
 
 /// A part that has been fenced.
@@ -50,14 +39,6 @@ pub struct Fenced {
     pub clock_ns: u64,
     /// Each hold, with the lease in milliseconds that it will have afresh when the cluster goes on.
     pub holds: Vec<(u64, u64)>,
-}
-
-/// The try whose decision a fenced part awaits.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Undecided {
-    /// The placement under which the part has run, unless it has only arrived.
-    pub from: Option<Placement>,
-    pub attempt: Move,
 }
 
 /// What an agent that has been told to stop says, until it does.

@@ -3,7 +3,7 @@
 use super::{ByteStream, Client, json};
 use crate::{
     ClusterId, Result, StartRequest,
-    moving::{Leaving, Placement, Progress},
+    moving::{Leaving, Placement, Progress, Recorded},
     upload,
 };
 use reqwest::Method;
@@ -22,8 +22,8 @@ impl Client {
         self.patiently(|| async { self.put_for(&["snapshots"], upload::body_of(File::open(path)?)).await }).await
     }
 
-    /// For an agent: a cluster's placement once this try at a move has been decided, if it is on hosts.
-    pub async fn placement_after(&self, id: ClusterId, attempt: Placement) -> Result<Option<Placement>> {
+    /// For an agent: what the store says of a cluster, once this try at a move is open no longer.
+    pub async fn placement_after(&self, id: ClusterId, attempt: Placement) -> Result<Recorded> {
         self.get(&["link", "moves", &id.to_string(), &attempt.0.to_string()]).await
     }
 

@@ -92,9 +92,10 @@ impl Leader {
             if free[nth] == 0 || !is_due(&farm.clusters[&id]) {
                 continue;
             }
-            let (agents, cluster) = (farm.choose_agents(id), farm.clusters.get_mut(&id).expect("it is on a host"));
+            let (agents, epoch) = (farm.choose_agents(id), farm.epoch);
+            let cluster = farm.clusters.get_mut(&id).expect("it is on a host");
             if let Some(agents) = agents {
-                Mover::start(self, id, cluster, agents);
+                Mover::start(self, id, cluster, agents, epoch);
                 free[nth] -= 1;
             } else if cluster.moves.unfit.is_empty() {
                 cluster.moves.setback = Some(("no other host is up and has room for it".to_owned(), Instant::now()));

@@ -78,8 +78,8 @@ impl Leader {
         let twins = leader.objects().find_twins(&leader.journal.state());
         twins.await?;
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
-        let is_restored = leader.journal.state().restored_at_s().is_some();
-        let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), is_restored, ..Farm::default() };
+        let epoch = leader.journal.state().position().epoch;
+        let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), epoch, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
         leader.load_teams(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;

@@ -15,7 +15,7 @@ use axum::{
 };
 use lockstep_api::{
     ClusterId, StartRequest,
-    moving::{Leaving, Placement, Progress},
+    moving::{Leaving, Placement, Progress, Recorded},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -55,7 +55,7 @@ async fn upload_saved_cluster(
 async fn placement_after(
     Extension(leader): Leading,
     Path((id, attempt)): Path<(ClusterId, u64)>,
-) -> Reply<Json<Option<Placement>>> {
+) -> Reply<Json<Recorded>> {
     Ok(Json(leader.placement_after(id, Placement(attempt)).await?))
 }
 

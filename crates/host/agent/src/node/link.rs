@@ -94,7 +94,9 @@ impl Node {
             };
             let (parts, load) = (state.parts.iter().map(name).collect(), self.measure(&mut state));
             state.outbox = Some(line.outbox.clone());
-            (ToController::Hello { agent: self.agent.clone(), load, parts }, ended)
+            let standings = state.parts.iter().map(|(id, held)| (*id, held.standing));
+            let moved = standings.filter(|(_, standing)| *standing != <_>::default()).collect();
+            (ToController::Hello { agent: self.agent.clone(), load, parts, moved }, ended)
         };
         // These records may be many, so each waits until there is nothing else to say.
         let records = stream::iter(ended).filter_map(|cluster| {

@@ -15,8 +15,8 @@ use crate::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result,
-    link::{self, Agent, Answer, LaunchSpec},
-    moving::{Move, Placement, Step, Undecided},
+    link::{self, Agent, Answer, LaunchSpec, ToController},
+    moving::{Event, Fate, Move, Placement, Recorded, Step},
     pipe::pipe,
     saved, upload,
 };
@@ -45,22 +45,6 @@ pub struct Departure {
     to: Placement,
     fence: Fence,
     packed: Option<(File, Remainder)>,
-}
-
-/// What moves have made of a part.
-#[derive(Default)]
-pub struct Standing {
-    is_fenced: bool,
-    undecided: Option<Undecided>,
-    /// Its cluster's agents, if those have changed since its launch.
-    agents: Option<Vec<Agent>>,
-}
-
-impl Standing {
-    /// A copy is made on its source's present hosts.
-    pub fn of_copy(&self) -> Self {
-        Self { agents: self.agents.clone(), ..Self::default() }
-    }
 }
 
 fn is_core_file(path: &Path) -> bool {
@@ -93,28 +77,21 @@ impl Node {
     pub(super) async fn take_step(self: &Arc<Self>, id: ClusterId, step: Step) -> Result<Answer> {
         match step {
             Step::Describe => return self.spec_of(id).map(|spec| Answer::Spec(Box::new(spec))),
-            Step::Locate => return self.locate(id),
             Step::Reach(peer) => reach(&peer).await?,
             Step::AwaitStreams => self.await_streams(id).await?,
             Step::CutStreams => self.cut_streams(id).await?,
-            Step::Fence { lease, from, attempt } => return self.fence(id, lease, from, attempt).await,
+            Step::Fence { lease, attempt } => return self.fence(id, lease, attempt).await,
             Step::Pack => self.pack(id).await?,
             Step::Arrive { attempt, failures } => self.arrive(id, attempt, STALL * (failures + 1)).await?,
         }
         Ok(Answer::Done)
     }
 
-    fn locate(&self, id: ClusterId) -> Result<Answer> {
-        let (spec, state): (LaunchSpec, _) = (link::decode(&self.part(id)?.1.spec)?, self.state.lock());
-        let standing = &state.parts.get(&id).ok_or_else(ended)?.standing;
-        if standing.is_fenced {
-            return standing.undecided.clone().map(Answer::Undecided).ok_or_else(ended);
+    fn note_move(&self, stay: &Stay, event: Event) {
+        let mut state = self.state.lock();
+        if let Some(held) = state.parts.get_mut(&stay.id).filter(|_| !stay.over.is_cancelled()) {
+            held.standing.take(event);
         }
-        Ok(Answer::Spec(Box::new(LaunchSpec { agents: standing.agents.clone().unwrap_or(spec.agents), ..spec })))
-    }
-
-    fn note_standing(&self, id: ClusterId, change: impl FnOnce(&mut Standing)) {
-        self.state.lock().parts.entry(id).and_modify(|held| change(&mut held.standing));
     }
 
     fn spec_of(&self, id: ClusterId) -> Result<LaunchSpec> {
@@ -131,49 +108,52 @@ impl Node {
         Ok(LaunchSpec { prefix: None, until_ns: spec.until_ns.filter(|_| held.is_trunk), ..spec })
     }
 
-    async fn fence(self: &Arc<Self>, id: ClusterId, fork_stop: u64, from: Placement, attempt: Move) -> Result<Answer> {
+    async fn fence(self: &Arc<Self>, id: ClusterId, fork_stop: u64, attempt: Move) -> Result<Answer> {
         self.check_no_streams(id)?;
         let (stay, part) = (self.stay(id)?, self.part(id)?.0);
         // Any other stop would bar the move, whose own keeps the part just as still.
         let brief_stop = self.state.lock().parts.get(&id).map(|held| held.brief_stop.clone());
         brief_stop.unwrap_or_default().end(&part).await;
         let (fence, fenced) = part.fence(Role::Old { fork_stop }).await?;
-        let departure = Some(Departure { to: attempt.to, fence: fence.clone(), packed: None });
+        let departure = Some(Departure { to: attempt.id.to, fence: fence.clone(), packed: None });
         self.state.lock().parts.entry(id).and_modify(|held| held.departure = departure);
-        self.await_decision(&stay, fence, Some(from), attempt);
+        self.note_move(&stay, Event::Fenced { attempt: attempt.id, is_kept: attempt.agents.contains(&self.agent) });
+        self.await_decision(&stay, fence, attempt);
         hooks::move_step("fenced").await;
         Ok(Answer::Fenced(fenced))
     }
 
-    /// `from` is the placement under which the part has run. One that neither placement has stays fenced until it is removed.
-    fn await_decision(self: &Arc<Self>, stay: &Stay, fence: Fence, from: Option<Placement>, Move { to, agents }: Move) {
-        let (node, id) = (self.clone(), stay.id);
-        let undecided = Some(Undecided { from, attempt: Move { to, agents: agents.clone() } });
-        self.note_standing(id, |it| (it.is_fenced, it.undecided) = (true, undecided));
+    fn await_decision(self: &Arc<Self>, stay: &Stay, fence: Fence, Move { id: attempt, agents }: Move) {
+        let (node, id, to) = (self.clone(), stay.id, attempt.to);
         // Its peers may hear of the decision, and dial, long before it does.
         let name = format!("{id}-{:x}", to.0).into();
         self.host.0.network.iter().for_each(|network| network.reserve(&name));
         tokio::spawn(stay.over.clone().run_until_cancelled_owned(async move {
-            let placement = node.placement_after(id, to).await;
-            node.note_standing(id, |it| _ = it.undecided.take_if(|it| it.attempt.to == to));
-            node.state.lock().parts.entry(id).and_modify(|held| _ = held.departure.take_if(|it| it.to == to));
-            if placement.is_some() && placement == from {
-                node.note_standing(id, |it| it.is_fenced = false);
-                fence.lift();
-            } else if placement == Some(to) && agents.contains(&node.agent) {
+            let recorded = node.placement_after(id, to).await;
+            if recorded.placement == Some(to) && agents.contains(&node.agent) {
                 hooks::move_step("decided").await;
-                node.note_standing(id, |it| *it = Standing { agents: Some(agents.clone()), ..Standing::default() });
-                fence.lift_among(name, agents.into_iter().map(peer).collect());
+            }
+            let state = &mut *node.state.lock();
+            let Some(held) = state.parts.get_mut(&id) else { return };
+            held.departure.take_if(|it| it.to == to);
+            match held.standing.take(Event::Heard(attempt, recorded)) {
+                Some(Fate::Stay) => fence.lift(),
+                Some(Fate::Move) => fence.lift_among(name, agents.into_iter().map(peer).collect()),
+                Some(Fate::Drop) => {
+                    tokio::spawn(state.remove(id));
+                    state.outbox.iter().for_each(|outbox| drop(outbox.send(ToController::Dropped(id))));
+                }
+                None => {}
             }
         }));
     }
 
     /// A slow store looks like a stall, so each request that is given up is followed by a more patient one.
-    async fn placement_after(&self, id: ClusterId, to: Placement) -> Option<Placement> {
+    async fn placement_after(&self, id: ClusterId, to: Placement) -> Recorded {
         let mut patience = STALL;
         loop {
             match timeout(patience, self.takeover().run_until_cancelled(self.client.placement_after(id, to))).await {
-                Ok(Some(Ok(placement))) => return placement,
+                Ok(Some(Ok(recorded))) => return recorded,
                 Ok(_) => sleep(RETRY_GAP).await,
                 Err(_) => patience += STALL,
             }
@@ -228,7 +208,8 @@ impl Node {
 
     async fn arrive(self: &Arc<Self>, id: ClusterId, attempt: Move, patience: Duration) -> Result<()> {
         let (stay, mut spec) = self.take_spec(id)?;
-        let folder = self.fetch_departure(id, attempt.to, spec.part, patience).await?;
+        self.note_move(&stay, Event::Arrived(attempt.id));
+        let folder = self.fetch_departure(id, attempt.id.to, spec.part, patience).await?;
         let remainder: Remainder = link::decode(&tokio::fs::read(folder.path().join(REMAINDER_FILE)).await?)?;
         let role = Role::New { remainder, replay: spec.replay.take() };
         let runs_to_its_end = !spec.steered && spec.until_ns.is_none();
@@ -242,7 +223,7 @@ impl Node {
             }
             Ok(fence)
         });
-        self.await_decision(&stay, fence.await?, None, attempt);
+        self.await_decision(&stay, fence.await?, attempt);
         hooks::move_step("restored").await;
         Ok(())
     }

@@ -78,7 +78,7 @@ pub struct Held {
     pub streams: Streams,
     /// Set while a move keeps it fenced.
     pub departure: Option<Departure>,
-    pub standing: super::moving::Standing,
+    pub standing: lockstep_api::moving::Standing,
     _ends_stay: DropGuard,
 }
 
@@ -135,6 +135,15 @@ impl State {
         }
         if let Some(outbox) = &self.outbox {
             let _ = outbox.send(ToController::Changed { cluster, state });
+        }
+    }
+
+    pub(super) fn remove(&mut self, id: ClusterId) -> impl Future<Output = ()> + use<> {
+        let launched = self.parts.remove(&id).and_then(|held| Some((held.part?, held.lineage, held.stay)));
+        async move {
+            if let Some((part, _files, stay)) = launched {
+                end_stay(part, stay).await;
+            }
         }
     }
 
@@ -336,8 +345,7 @@ impl Node {
         let state = &mut *self.state.lock();
         for (stay, part) in stays.into_iter().zip(parts) {
             let (id, turn) = (stay.id, lineage.turn);
-            let standing = state.parts.get(&source).map(|source| source.standing.of_copy()).unwrap_or_default();
-            state.parts.insert(id, Held { is_copy: true, turn, standing, ..Held::new(stay, lineage.clone()) });
+            state.parts.insert(id, Held { is_copy: true, turn, ..Held::new(stay, lineage.clone()) });
             self.adopt(state, id, part);
         }
         Ok(())
@@ -489,13 +497,7 @@ impl Node {
 
     /// Forgets a part at once. The future ends its guests, and deletes its folder unless somebody is reading that.
     pub(super) fn remove(&self, id: ClusterId) -> impl Future<Output = ()> + use<> {
-        let held = self.state.lock().parts.remove(&id);
-        let launched = held.and_then(|held| Some((held.part?, held.lineage, held.stay)));
-        async move {
-            if let Some((part, _files, stay)) = launched {
-                end_stay(part, stay).await;
-            }
-        }
+        self.state.lock().remove(id)
     }
 }
 

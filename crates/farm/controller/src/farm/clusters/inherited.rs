@@ -9,7 +9,7 @@ use crate::{
     objects::Ending,
 };
 use futures_util::FutureExt;
-use lockstep_api::{ClusterId, Error, ErrorKind, Result};
+use lockstep_api::{ClusterId, Error, ErrorKind, Result, moving::Register};
 use lockstep_episode::Episode;
 use lockstep_placing::Kind;
 use std::{collections::HashMap, sync::Arc};
@@ -30,7 +30,7 @@ impl Farm {
         let (kind, recorded) = (Kind::of(&episode), Some(std::future::ready(Ok(())).boxed().shared()));
         let cluster = Cluster::new(origin, episode, kind, hosts, kind.first_guess);
         let mut cluster = Cluster { is_copy: source.is_some(), horizon_ns, ..cluster };
-        cluster.moves.placement = placement;
+        cluster.moves.register = Register::stored(placement);
         self.clusters
             .insert(id, Cluster { source, reached, recorded, saved: reached, owner, inherited: true, ..cluster });
     }

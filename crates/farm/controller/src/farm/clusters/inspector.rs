@@ -125,9 +125,6 @@ impl<'a> Inspector<'a> {
             let farm = self.leader.farm();
             let cluster = farm.cluster(id)?;
             cluster.parts.iter().try_for_each(|part| farm.link(&part.host).map(drop))?;
-            if cluster.loss.is_none() && farm.unfound.iter().any(|(missing, ..)| *missing == id) {
-                return Err(ErrorKind::Unavailable.because(format!("cluster {id} is being looked for")));
-            }
             if cluster.loss.is_none() && cluster.is_preparing() {
                 return Ok(api::Cluster { state: ClusterState::Starting, ..cluster.describe(id, &[]) });
             }

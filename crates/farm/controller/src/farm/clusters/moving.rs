@@ -7,6 +7,8 @@
 //! | Each old host takes a snapshot. Each new one restores it as the leader relays it, and fences that too. | The old parts go on. |
 //! | The record names the new hosts and a new [`Placement`]. | The record decides. |
 //! | Once that is durable, agents are told the placement, and the parts that it has go on. | The next leader tells them. |
+//!
+//! The cluster's [`Register`](lockstep_api::moving::Register) decides what they are told.
 
 use super::launch::unexpected;
 use crate::farm::{
@@ -19,7 +21,7 @@ use itertools::Itertools;
 use lockstep_api::{
     ByteStream, ClusterId, Error, ErrorKind, Result,
     link::{Agent, Answer, Command, LaunchSpec, Request, Target, ToAgent},
-    moving::{Move, Placement, Step},
+    moving::{Change, Move, Placement, Recorded, Step, Try},
 };
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -38,18 +40,18 @@ pub struct Mover {
     leader: Arc<Leader>,
     id: ClusterId,
     old_hosts: Vec<String>,
-    from: Placement,
     attempt: Move,
     give_up: CancellationToken,
 }
 
 impl Mover {
     /// `agents` has one for each part, which is its present one for a part that stays.
-    pub fn start(leader: &Arc<Leader>, id: ClusterId, cluster: &mut Cluster, agents: Vec<Agent>) {
-        let (attempt, from) = (Move { to: Placement(rand::random()), agents }, cluster.moves.placement);
+    pub fn start(leader: &Arc<Leader>, id: ClusterId, cluster: &mut Cluster, agents: Vec<Agent>, epoch: u64) {
+        let attempt = Move { id: Try { to: Placement(rand::random()), epoch }, agents };
+        cluster.moves.register.take(Change::Begin(attempt.id));
         cluster.moves.give_up = CancellationToken::new();
         let give_up = cluster.moves.give_up.clone();
-        let mover = Self { leader: leader.clone(), id, old_hosts: cluster.hosts(), from, attempt, give_up };
+        let mover = Self { leader: leader.clone(), id, old_hosts: cluster.hosts(), attempt, give_up };
         cluster.moves.targets = mover.arrivals().map(|(_, agent)| agent.name.clone()).collect();
         let gone = cluster.gone.clone();
         leader.spawn(async move {
@@ -114,9 +116,6 @@ impl Mover {
         let Answer::Spec(spec) = self.call(&self.old_hosts[part], Step::Describe).await? else {
             return Err(unexpected());
         };
-        if usize::from(spec.part) != part && self.leader.farm().is_restored {
-            return Err(ErrorKind::Conflict.because("its parts have changed places since a backup"));
-        }
         let spec = LaunchSpec { agents: self.attempt.agents.clone(), ..*spec };
         // The host goes on fetching its files, so a later try there has lost nothing.
         let patience = (self.time_left() / 3).max(RETRY_GAP);
@@ -168,7 +167,7 @@ impl Mover {
         if farm.clusters.on(&self.old_hosts[0]).any(|(_, copy)| copy.source == Some(self.id) && copy.is_preparing()) {
             return Err(ErrorKind::Conflict.because("it is being forked"));
         }
-        farm.clusters.modify(self.id, |cluster| cluster.moves.gate = Some(Gate::new(self.attempt.to)));
+        farm.clusters.modify(self.id, |cluster| cluster.moves.gate = Some(Gate::new(self.attempt.id.to)));
         Ok(())
     }
 
@@ -190,7 +189,7 @@ impl Mover {
     }
 
     async fn fence_part(&self, part: usize, lease: u64) -> Result<()> {
-        let (step, mut tries) = (Step::Fence { lease, from: self.from, attempt: self.attempt.clone() }, 1..FENCE_TRIES);
+        let (step, mut tries) = (Step::Fence { lease, attempt: self.attempt.clone() }, 1..FENCE_TRIES);
         let fenced = loop {
             match self.call(&self.old_hosts[part], step.clone()).await {
                 Ok(Answer::Fenced(fenced)) => break fenced,
@@ -220,7 +219,8 @@ impl Mover {
         farm.clusters.change_hosts(self.id, self.attempt.agents.iter().map(|agent| agent.name.clone()));
         farm.warmth.forget(self.id);
         farm.clusters.modify(self.id, |cluster| {
-            (cluster.moves.placement, cluster.kin, cluster.is_copy) = (self.attempt.to, None, false);
+            cluster.moves.register.take(Change::Commit);
+            (cluster.kin, cluster.is_copy) = (None, false);
             std::mem::take(&mut cluster.moves.next).cancel();
             if cluster.recorded.is_some() {
                 self.leader.journal.write(cluster.save(self.id));
@@ -236,6 +236,7 @@ impl Mover {
         }
         {
             let farm = &mut *leader.farm();
+            farm.clusters.modify(*id, |cluster| cluster.moves.register.take(Change::GiveUp));
             if let Some(gate) = farm.clusters.get_mut(id).and_then(|cluster| cluster.moves.gate.take()) {
                 gate.open(|part, request| farm.call_host(&farm.clusters[id].parts[part].host, *id, request));
             }
@@ -252,7 +253,6 @@ impl Mover {
                 self.clear_targets();
             }
         }
-        let has_failed = moved.is_err();
         // No pause may use up the time in which another host could be tried.
         let longest_gap = (self.time_left() / 10).max(RETRY_GAP / 10);
         self.modify(|Cluster { moves, .. }| {
@@ -262,25 +262,26 @@ impl Mover {
             moves.is_stuck = moved.as_ref().is_err_and(|error| error.kind != ErrorKind::Conflict || moves.failures > 1);
             moves.setback = moved.err().map(|error| (error.message, Instant::now() + gap));
         });
-        if has_failed {
-            leader.check_order(&leader.farm(), *id);
-        }
         leader.may_move.notify_one();
         leader.replan.notify_one();
     }
 }
 
 impl Leader {
-    /// A cluster's placement once this try has been decided, if it is on hosts.
-    pub async fn placement_after(&self, id: ClusterId, attempt: Placement) -> Result<Option<Placement>> {
-        let opened = self.farm().gate(id).filter(|gate| gate.to == attempt).map(Gate::opened);
-        match opened {
-            Some(opened) => opened.cancelled().await,
-            None => self.await_holders(id, attempt).await,
+    /// What the store says of a cluster, once the try at this placement is open no longer.
+    pub async fn placement_after(&self, id: ClusterId, to: Placement) -> Result<Recorded> {
+        let opened = self.farm().gate(id).filter(|gate| gate.to == to).map(Gate::opened);
+        if let Some(opened) = opened {
+            opened.cancelled().await;
         }
         self.check_not_stranded(id)?;
-        let placement = self.farm().clusters.get(&id).map(|cluster| cluster.moves.placement);
-        self.journal.can_answer().await.map(|()| placement)
+        let recorded = {
+            let farm = self.farm();
+            let unknown = Some(Recorded { epoch: farm.epoch, placement: None });
+            farm.clusters.get(&id).map_or(unknown, |cluster| cluster.moves.register.answer(farm.epoch, to))
+        };
+        self.journal.can_answer().await?;
+        recorded.ok_or_else(|| ErrorKind::Unavailable.because("the move is still under way"))
     }
 
     /// A fenced part, on its way to its new host.

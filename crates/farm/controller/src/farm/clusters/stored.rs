@@ -92,9 +92,6 @@ impl Leader {
     /// Has an agent remove a part that the farm does not count, once the decision that led to that is durable.
     pub(in crate::farm) fn disown(self: &Arc<Self>, farm: &Farm, host: &str, id: ClusterId) {
         let Some(link) = farm.link(host).ok().filter(|_| !farm.may_hold(host, id)).cloned() else { return };
-        if self.look_for(farm, id, host) {
-            return;
-        }
         let (durable, may_move) = (self.journal.next_commit(), farm.clusters.contains_key(&id).then(|| self.clone()));
         self.spawn_serial(async move {
             if durable.await.is_ok() {

@@ -5,8 +5,9 @@ use crate::farm::Leader;
 use lockstep_api::{
     Cause, ClusterId, Record, Result,
     link::{Agent, Answer, Load, PartState, Request, ToAgent, ToController},
+    moving::Standing,
 };
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 pub const MEMORY_BYTES: u64 = 100 << 30;
@@ -53,9 +54,23 @@ impl FakeAgent {
     }
 
     pub fn join_as(leader: &Arc<Leader>, agent: Agent, parts: Vec<(ClusterId, PartState)>) -> Result<Self> {
+        Self::join_moved(leader, agent, parts, &HashMap::new())
+    }
+
+    /// With one paused part.
+    pub fn join_holding(leader: &Arc<Leader>, name: &str, id: ClusterId, standing: Standing) -> Self {
+        Self::join_moved(leader, Self::describe(name), vec![(id, PartState::Paused)], &[(id, standing)].into()).unwrap()
+    }
+
+    pub fn join_moved(
+        leader: &Arc<Leader>,
+        agent: Agent,
+        parts: Vec<(ClusterId, PartState)>,
+        moved: &HashMap<ClusterId, Standing>,
+    ) -> Result<Self> {
         let (name, leader) = (agent.name.clone(), leader.clone());
         let (link, messages) = Link::new(name.clone(), leader.deposed.child_token());
-        Hosts::of(&leader).admit(&link, agent, load(1 << 30), parts)?;
+        Hosts::of(&leader).admit(&link, agent, load(1 << 30), parts, moved)?;
         Ok(Self { leader, name, link, messages })
     }
 

@@ -42,7 +42,6 @@ impl Hosts<'_> {
     }
 
     fn tick(self, farm: &mut Farm) {
-        self.age_unfound(farm, TICK);
         let (mut expired, mut spared) = (Vec::new(), Vec::new());
         let working = farm.working_networks();
         let view = |host: &Host| (host.offer(), host.is_heard());

@@ -6,7 +6,7 @@ mod inbox;
 mod knocking;
 pub mod leases;
 mod limbo;
-mod relocating;
+mod misplaced;
 
 use super::{
     leader::{Leader, date},
@@ -16,6 +16,7 @@ use super::{
 use lockstep_api::{
     self as api, Cause, ClusterId, ErrorKind, HostState, Result,
     link::{Agent, Load, PartState, ToAgent, ToController},
+    moving,
 };
 use std::{
     collections::{BTreeMap, HashMap},
@@ -77,7 +78,14 @@ impl<'a> Hosts<'a> {
     }
 
     /// Takes in an agent that has connected, and settles every difference between what it holds and what it should.
-    pub fn admit(self, link: &Arc<Link>, agent: Agent, load: Load, parts: Vec<(ClusterId, PartState)>) -> Result<()> {
+    pub fn admit(
+        self,
+        link: &Arc<Link>,
+        agent: Agent,
+        load: Load,
+        parts: Vec<(ClusterId, PartState)>,
+        moved: &HashMap<ClusterId, moving::Standing>,
+    ) -> Result<()> {
         let (farm, name) = (&mut *self.leader.farm(), agent.name.clone());
         if let Some(old) = farm.hosts.get(&name).filter(|old| old.record.agent.incarnation != agent.incarnation) {
             // Only one agent at a time has a folder. One from elsewhere waits for the old one's clusters to be lost.
@@ -108,6 +116,7 @@ impl<'a> Hosts<'a> {
 
         let mut held: HashMap<_, _> = parts.into_iter().collect();
         farm.stranded.iter_mut().for_each(|(id, (record, _))| record.note_holding(&name, held.contains_key(id)));
+        self.lose_misplaced(farm, &name, &held, moved);
         for id in farm.clusters_on(&name) {
             let is_unstarted = |part: &Part| part.standing == Standing::Held(PartState::Preparing);
             let is_asked_again =
@@ -127,9 +136,6 @@ impl<'a> Hosts<'a> {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
                         link.send(ToAgent::Abort(id));
                     }
-                    // Since a backup, it may have left this host and come back to a new agent.
-                    farm.unfound.retain(|(missing, host, _)| *missing != id || *host != name);
-                    self.leader.check_order(farm, id);
                     self.leader.part_changed(farm, &name, id, state);
                 }
             }
@@ -168,6 +174,7 @@ impl<'a> Hosts<'a> {
             ToController::Hello { .. } => link.closed.cancel(),
             ToController::Redialling => host.unlink(),
             ToController::Load(load) => self.take_load(farm, name, load),
+            ToController::Dropped(id) => self.lose_to_restore(farm, id, name),
             ToController::Changed { cluster, state } => self.leader.part_changed(farm, name, cluster, state),
             ToController::Answer { call, cluster: id, answer } => {
                 if let (Some(cluster), Ok(answer)) = (farm.clusters.get_mut(&id), &answer) {
@@ -230,14 +237,12 @@ impl<'a> Hosts<'a> {
     }
 
     fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, loss: Loss) {
-        if farm.may_have_moved(id) {
-            return farm.unfound.push((id, host.to_owned(), loss));
-        }
         farm.tell(host, ToAgent::Remove(id));
         let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else { return };
         // A part that has ended has nothing more to give.
         if !part.is_over() {
             part.standing = Standing::Lost;
+            let loss = self.naming_any_restore(farm, id, loss);
             self.leader.fail(farm, id, loss);
         }
     }

@@ -63,13 +63,10 @@ pub struct Farm {
     pub hears_only_its_own: bool,
     /// The lost hosts whose callers' clusters are kept for now, and for how long other hosts have been back without them.
     pub limbo: HashMap<String, Duration>,
-    pub is_restored: bool,
-    /// For how long this leader could have heard its hosts.
-    pub hearing_time: Duration,
-    /// That is counted in ticks, and none ends while the store hangs, or while the leader seems to be cut off.
+    /// That of the farm, which no term outlasts.
+    pub epoch: u64,
+    /// Hosts' silence is counted in ticks, and none ends while the store hangs, or while the leader seems to be cut off.
     pub lease_tick_began: Option<tokio::time::Instant>,
-    /// The parts that their hosts lack, and that are lost unless their clusters turn up elsewhere.
-    pub unfound: Vec<(ClusterId, String, super::Loss)>,
     pub demands: lockstep_placing::Demands,
     pub warmth: Warmth,
     /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].

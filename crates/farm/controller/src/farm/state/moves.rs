@@ -4,7 +4,7 @@ use futures_util::{FutureExt, future::BoxFuture};
 use lockstep_api::{
     ErrorKind, Result,
     link::{Agent, Answer, Command, Request},
-    moving::{Fenced, Placement},
+    moving::{Fenced, Placement, Register},
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -15,7 +15,7 @@ pub type Call = BoxFuture<'static, Result<Answer>>;
 
 #[derive(Default)]
 pub struct Moves {
-    pub placement: Placement,
+    pub register: Register,
     /// Cancelled, and replaced, as it changes hosts.
     pub next: CancellationToken,
     /// The hosts to which it is being moved, which may hold a part that the farm does not count yet.

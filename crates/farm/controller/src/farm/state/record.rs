@@ -77,7 +77,7 @@ impl Cluster {
         self.saved = self.reached;
         let (origin, hosts, owner) = (self.origin.clone(), self.hosts(), self.owner.clone());
         let Self { source, reached, horizon_ns, .. } = *self;
-        let (placement, lacking) = (self.moves.placement, HashSet::new());
+        let (placement, lacking) = (self.moves.register.placement(), HashSet::new());
         [Write::put(
             cluster_key(id),
             &ClusterRecord { origin, hosts, placement, source, reached, owner, horizon_ns, lacking },
