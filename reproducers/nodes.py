@@ -1,5 +1,6 @@
 """A farm of separate processes in a temporary folder, for a reproducer that passes its steps to `run`."""
 
+import glob
 import http.client
 import json
 import os
@@ -97,6 +98,16 @@ class Farm:
         if ran.returncode:
             done(COULD_NOT_RUN, f"harness: {words[0]} exited {ran.returncode}: {ran.stderr.strip()[-300:]}")
         return ran.stdout.strip()
+
+    def require_failure_for_a_restore(self, cluster: str, *hosts: str) -> NoReturn:
+        """Ends a reproducer. The cluster must fail for that reason, and leave no part on these hosts."""
+        status = until(lambda: (got := self.get(f"clusters/{cluster}")) and got["state"] == "failed" and got, 120)
+        if not status or not status["report"]["reason"].startswith("the farm was restored"):
+            done(1, f"it has not failed for the restore: {status or self.get(f'clusters/{cluster}')}")
+        if self.command("resume", cluster).returncode == 0:
+            done(1, "it has failed, and yet resumes")
+        is_tidy = until(lambda: not any(glob.glob(f"{host}/work/clusters/*") for host in hosts), 120)
+        done(int(not is_tidy), f"{status['report']['reason']}; {'no' if is_tidy else 'a'} part is left")
 
 
 def run(steps: Callable[[Farm], NoReturn]) -> NoReturn:

@@ -3,7 +3,7 @@
 use crate::farm_forgetting::await_refusal;
 use crate::farm_identity::{batches, refused, submit_and_stop};
 use crate::support::{
-    Farm, eventually,
+    Farm, Running, eventually, files_in,
     nodes::{Nodes, kill, napper, spawn},
 };
 
@@ -235,8 +235,25 @@ fn a_restore_that_does_not_end_leaves_no_token_in_the_way_of_the_next() {
     assert_eq!(farm.read("data/token"), farm.read("farm/token"));
 }
 
-#[test]
-fn a_restore_of_a_lost_store_finds_parts_that_have_changed_places() {
+/// Loses the store unless it is to stay whole, and restores the backup.
+fn restore_anew(nodes: &Nodes, controller: &mut Running, is_whole: bool) {
+    kill(controller);
+    if !is_whole {
+        nodes.shell("rm -r data");
+    }
+    nodes.lockstep(RESTORE).ok();
+    *controller = nodes.controller(0, DATA);
+}
+
+fn check_failed_for_the_restore(nodes: &Nodes, cluster: &str, hosts: &[&str]) {
+    let status = nodes.status(cluster);
+    assert_eq!(status["state"], "failed");
+    assert!(status["report"]["reason"].as_str().unwrap().starts_with("the farm was restored"), "{status}");
+    let is_empty = |host: &&str| files_in(nodes.path(&format!("{host}/work/clusters"))).is_empty();
+    eventually("no part is left", || hosts.iter().all(is_empty).then_some(()));
+}
+
+fn change_places_and_restore(is_whole: bool, check: impl FnOnce(&Nodes, &str)) {
     let nodes = Nodes::new(1);
     let (mut controller, _agents) = (nodes.controller(0, DATA), ["a", "b"].map(|name| nodes.agent(name, 1)));
     nodes.write("e.toml", "spread = 2\n[[member]]\nname = 'm'\ncount = 2\nverdict = true\ncommand = ['sleep', '100']");
@@ -249,11 +266,18 @@ fn a_restore_of_a_lost_store_finds_parts_that_have_changed_places() {
         nodes.lockstep(&["drain", host, "--undo"]).ok();
     }
     assert_eq!(hosts(), [&*second, &*first]);
-    kill(&mut controller);
-    nodes.shell("rm -r data");
-    nodes.lockstep(RESTORE).ok();
-    let _controller = nodes.controller(0, DATA);
-    assert_eq!(nodes.finish(&cluster)["outcome"], "pass");
+    restore_anew(&nodes, &mut controller, is_whole);
+    check(&nodes, &cluster);
+}
+
+#[test]
+fn a_restore_of_a_lost_store_fails_a_cluster_whose_parts_have_changed_places() {
+    change_places_and_restore(false, |nodes, cluster| check_failed_for_the_restore(nodes, cluster, &["a", "b", "c"]));
+}
+
+#[test]
+fn a_restore_of_a_whole_store_keeps_it() {
+    change_places_and_restore(true, |nodes, cluster| assert_eq!(nodes.finish(cluster)["outcome"], "pass"));
 }
 
 #[test]
@@ -261,19 +285,14 @@ fn a_restore_of_a_lost_store_brings_back_no_deadline_of_a_drain() {
     let nodes = Nodes::new(1);
     let (mut controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 1));
     nodes.write("e.toml", "[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '100']");
-    let (cluster, _other) = (nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok(), nodes.agent("b", 1));
+    let start = || nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+    let (moved, _other) = (start(), nodes.agent("b", 1));
     nodes.lockstep(&["drain", "b", "--wait", "--deadline", "0s"]).ok();
     nodes.lockstep(BACK_UP).ok();
     nodes.lockstep(&["drain", "b", "--undo"]).ok();
     nodes.lockstep(&["drain", "a", "--wait"]).ok();
-    kill(&mut controller);
-    nodes.shell("rm -r data");
-    nodes.lockstep(RESTORE).ok();
-    let _controller = nodes.controller(0, DATA);
-    nodes.await_host("a", "state", "up");
-    eventually("it has moved back, or failed", || {
-        let has_moved = nodes.metric(0, "lockstep_moves_total") > 0.0;
-        (has_moved || nodes.status(&cluster)["state"] == "failed").then_some(())
-    });
-    assert_eq!(nodes.finish(&cluster)["outcome"], "pass");
+    restore_anew(&nodes, &mut controller, false);
+    check_failed_for_the_restore(&nodes, &moved, &["a", "b"]);
+    nodes.await_host("b", "state", "draining");
+    assert_eq!(nodes.host("b").unwrap()["unmoved"], 0);
 }

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: Restoring a lost store from a backup taken during a drain rolls a moved cluster back, if its old host missed the move's end.
-# Needs luck: it rests on real time, since the drain must begin another move before the new host joins.
+# Expects: a restore of a lost store from a backup taken in a drain fails a moved cluster, and wakes no old copy.
 # CONTROL=1 takes the backup just before the drain.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *
@@ -46,10 +45,7 @@ def steps(farm):
     until(lambda: farm.get("hosts?up=2"), 300, "the old host, and another with room")
     until(lambda: glob.glob("c/work/clusters/*"), 3)
     new_way.is_cut = False
-    status = until(lambda: status_on("b", "c"), 25)
-    if status and status["clock_ns"] < 50e9:
-        done(1, f"it was at 50s on b, and is now at {status['clock_ns'] / 1e9}s on {status['members']['m']['host']}")
-    done(0, "the old copy did not wake")
+    farm.require_failure_for_a_restore(cluster, "a", "b", "c")
 
 run(steps)
 PY

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: A restore that comes while an episode is moving back to the host that its backup names leaves it standing still for ever.
-# Needs luck: it rests on real time, since the host must be back before the restored leader gives it up.
+# Expects: an episode goes on, or runs again, after a restore that comes while it moves back to its backup's host.
 # CONTROL=1 restarts the controller with no restore.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *
@@ -35,7 +34,7 @@ def steps(farm):
     until(lambda: farm.get("hosts?up=2"), 300, "the farm")
     # The record's reading may give way to the part's own, so only a third one shows that it goes on.
     seen = set()
-    goes_on = until(lambda: seen.update(clocks()) or len(seen) > 2, 15)
+    goes_on = until(lambda: seen.update(clocks()) or len(seen) > 2, 120)
     done(int(not goes_on), f"it {'goes on' if goes_on else 'stands still'}: {seen}")
 
 run(steps)

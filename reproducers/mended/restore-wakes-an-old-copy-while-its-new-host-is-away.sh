@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: Restoring a lost store rolls a moved cluster back, if its old host missed the move's end and its new host stays away for 10 s.
-# Needs luck: it rests on real time, since the move must end before the leader misses the host that is cut off.
+# Expects: a restore of a lost store fails a moved cluster while its new host is away, and wakes no old copy.
 # CONTROL=1 ends the cut before the store is lost.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *
@@ -42,7 +41,7 @@ def steps(farm):
     status = status_on("a")
     if resume.returncode == 0 and status and status["clock_ns"] < 50e9:
         done(1, f"it was at 50s on b, and has now run to {status['clock_ns'] / 1e9}s on a")
-    done(0, f"the old copy did not run: {resume.stderr}")
+    farm.require_failure_for_a_restore(cluster, "a")
 
 run(steps)
 PY

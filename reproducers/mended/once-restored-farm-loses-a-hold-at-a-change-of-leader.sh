@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: In a farm that has ever been restored, a change of leader during a move makes `lockstep hold` lose its hold and stop its command.
-# Needs luck: it rests on real time, since a hold is renewed by the host's clock.
+# Expects: in a farm that was once restored, a change of leader during a move costs no hold.
 # CONTROL=1 leaves the restore out.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *

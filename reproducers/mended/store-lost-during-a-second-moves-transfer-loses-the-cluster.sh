@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: If the store is lost during a cluster's second move since the backup, a restore fails it or leaves it hanging, though its host has it.
-# Needs luck: it rests on real time, since hosts have one lease to say where clusters are.
+# Expects: a store that is lost during a second move fails the cluster at once, and leaves no part.
 # CONTROL=1 takes the backup between the two moves.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *
@@ -32,8 +31,7 @@ def steps(farm):
     farm.must("restore", "--data", "controller", "bk")
     farm.spawn("controller", "--listen", farm.address, "--data", "controller")
     until(lambda: farm.get("hosts?up=2"), 300, "the farm")
-    resumed = farm.command("resume", cluster, "--until", "2s", seconds=22)
-    done(int(bool(resumed.returncode)), f"resume exits {resumed.returncode}: {(resumed.stdout + resumed.stderr).strip()}")
+    farm.require_failure_for_a_restore(cluster, "a", "b")
 
 run(steps)
 PY

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: In a farm that has ever been restored, a change of leader during a move stops the cluster for 10 s or more, and a drain's deadline can fail it meanwhile.
-# Needs luck: it rests on real time, as a drain's deadline does.
+# Expects: in a farm that was once restored, a change of leader during a move does not fail the cluster.
 # CONTROL=1 leaves the restore out.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *
