@@ -207,3 +207,32 @@ fn the_backup_of_9b1f49ad_opens_whole_though_it_is_older_than_the_retention() {
         check_the_farm_of_9b1f49ad(&nodes, has_store);
     }
 }
+
+/// The archive has the same as that of 9b1f49ad. It also has a cluster that had moved and stood at 5 s when its agent
+/// died, and a host that was drained after the backup.
+fn check_the_farm_of_0ff946fc(nodes: &Nodes, has_store: bool) {
+    check_the_farm_of_9b1f49ad(nodes, has_store);
+    let _running = (start(nodes), nodes.agent("host1", 1));
+    nodes.await_host("host1", "state", if has_store { "draining" } else { "up" });
+    let moved = nodes.status(nodes.read("moved-cluster").trim());
+    assert_eq!((&moved["state"], &moved["clock_ns"]), (&"failed".into(), &5_000_000_000u64.into()));
+}
+
+#[test]
+fn the_store_of_0ff946fc_opens_whole() {
+    let mut nodes = unpack("0ff946fc", ".");
+    nodes.set_env("LOCKSTEP_NEW_FARM", "2020-01-01");
+    check_the_farm_of_0ff946fc(&nodes, true);
+}
+
+#[test]
+fn the_backup_of_0ff946fc_opens_whole_and_its_store_keeps_a_later_drain() {
+    for has_store in [true, false] {
+        let nodes = unpack("0ff946fc", ".");
+        if !has_store {
+            nodes.shell("rm -r data");
+        }
+        nodes.lockstep(&["restore", "--data", "data", "backup"]).ok();
+        check_the_farm_of_0ff946fc(&nodes, has_store);
+    }
+}
