@@ -82,7 +82,7 @@ def sign_in(page: Page, token: str) -> None:
 @contextmanager
 def up(folder: Path, *flags: str) -> Iterator[Site]:
     command = ["lockstep", "up", "--json", "--data", "farm", *flags]
-    env = os.environ | {"XDG_STATE_HOME": str(folder / "state")}
+    env = os.environ | {"XDG_STATE_HOME": str(folder / "state"), "LOCKSTEP_NEW_FARM": time.strftime("%F")}
     (folder / "kv.toml").write_text(EPISODE)
     with subprocess.Popen(command, cwd=folder, env=env, stdout=subprocess.PIPE) as process:
         try:

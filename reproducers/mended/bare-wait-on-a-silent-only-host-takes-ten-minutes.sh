@@ -1,7 +1,7 @@
 #!/bin/bash
 # Expects: a cluster whose host is silent is reported failed after that host's lease. CONTROL=1 sends a second request.
 work=$(mktemp -d); trap 'kill -CONT $agent; kill $farm; wait; rm -rf "$work"' EXIT
-"$LOCKSTEP_BIN" up --data "$work/farm" > /dev/null 2>&1 & farm=$!
+"$LOCKSTEP_BIN" up --new-farm "$(date -I)" --data "$work/farm" > /dev/null 2>&1 & farm=$!
 until [ -e "$work/farm/env" ]; do kill -0 $farm || exit 2; sleep 0.1; done
 # shellcheck source=/dev/null
 . "$work/farm/env"

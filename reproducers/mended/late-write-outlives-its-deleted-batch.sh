@@ -4,7 +4,7 @@ case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'kill $farm; wait; cd /; rm -rf "$work"' EXIT
 export XDG_CACHE_HOME="$work/cache"
 within() { for _ in $(seq $(($1 * 10))); do eval "$2" && return; sleep 0.1; done; return 1; }
-"$LOCKSTEP_BIN" up --data farm > log 2>&1 & farm=$!
+"$LOCKSTEP_BIN" up --new-farm "$(date -I)" --data farm > log 2>&1 & farm=$!
 within 60 '[ -s farm/env ]' && . ./farm/env || exit 2
 echo "member = [{ name = 'm', command = ['true'], verdict = true }]" > e.toml
 "$LOCKSTEP_BIN" run e.toml --batch gone > /dev/null || exit 2

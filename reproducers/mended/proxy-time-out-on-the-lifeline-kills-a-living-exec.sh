@@ -6,7 +6,7 @@ unset LOCKSTEP_SERVER LOCKSTEP_TOKEN; T=$(mktemp -d); cd "$T" || exit 2; export 
 lockstep() { "$LOCKSTEP_BIN" "$@"; }
 broken() { echo "harness: $*"; exit 2; }
 trap 'exec 2> /dev/null; kill $PROXY $FARM; wait; cd /; rm -rf "$T"' EXIT
-"$LOCKSTEP_BIN" up --hosts 1 --listen 127.0.0.1:0 --data farm > up.log 2>&1 & FARM=$!
+"$LOCKSTEP_BIN" up --new-farm "$(date -I)" --hosts 1 --listen 127.0.0.1:0 --data farm > up.log 2>&1 & FARM=$!
 for _ in $(seq 200); do [ -s farm/env ] && . farm/env && lockstep hosts 2> /dev/null | grep -qw up && break; sleep 0.1; done
 lockstep hosts | grep -qw up || broken "the farm did not start: $(cat up.log)"
 cat > proxy.py <<'END'

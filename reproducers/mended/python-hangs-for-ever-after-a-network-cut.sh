@@ -11,7 +11,7 @@ unset LOCKSTEP_SERVER LOCKSTEP_TOKEN; T=$(mktemp -d); cd "$T" || exit 2; export 
 lockstep() { "$LOCKSTEP_BIN" "$@"; }
 broken() { echo "harness: $*"; exit 2; }
 trap 'exec 2> /dev/null; kill -CONT $OTHERS $FARM; kill $OTHERS $FARM; wait; cd /; rm -rf "$T"' EXIT
-"$LOCKSTEP_BIN" up --hosts ${HOSTS:-1} --data farm > up.log 2>&1 & FARM=$!
+"$LOCKSTEP_BIN" up --new-farm "$(date -I)" --hosts ${HOSTS:-1} --data farm > up.log 2>&1 & FARM=$!
 for _ in $(seq 200); do [ -s farm/env ] && . farm/env && lockstep hosts 2> /dev/null | grep -qw up && break; sleep 0.1; done
 lockstep hosts | grep -qw up || broken "the farm did not start"
 # The client's packets, and only those, are dropped both ways for 16 s, which is well within its 30 s lease.

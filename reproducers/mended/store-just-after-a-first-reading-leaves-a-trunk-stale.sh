@@ -8,7 +8,7 @@ unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'kill $farm
 export XDG_CACHE_HOME="$work/cache"
 mount -t tmpfs -o mode=755 none /usr/src && echo old > /usr/src/file && truncate -s "$([ -n "${CONTROL:-}" ] && echo 1 || echo 1T)" /usr/src/huge || exit 2
 chmod a+r /usr/src/*
-unshare --map-user=1000 --map-group=1000 "$LOCKSTEP_BIN" up --data farm > log 2>&1 & farm=$!
+unshare --map-user=1000 --map-group=1000 "$LOCKSTEP_BIN" up --new-farm "$(date -I)" --data farm > log 2>&1 & farm=$!
 for _ in $(seq 300); do [ -e farm/env ] && . farm/env && "$LOCKSTEP_BIN" hosts 2> /dev/null | grep -qw up && break; sleep 0.1; done
 printf '[[member]]\nname = "m"\ncommand = ["sh", "-c", "head -c1 /usr/src/huge; sleep 1d"]\n' > busy.toml
 cat > e.toml <<'END'

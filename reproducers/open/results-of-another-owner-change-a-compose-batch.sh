@@ -12,7 +12,7 @@ mkdir -p images/box/{bin,etc,tmp}; cp /bin/busybox images/box/bin || cannot "no 
 for name in $(/bin/busybox --list | grep -vx busybox); do ln -s busybox "images/box/bin/$name"; done
 mkdir project; echo 'services: {t: {image: box, command: "true", volumes: [".:/app"]}}' > project/compose.yaml
 [ "$CONTROL" = 1 ] || chown -R 65534 project || chgrp -R "$(id -G | awk '{print $NF}')" project
-exec 3< <(exec "$LOCKSTEP_BIN" up --data farm 2> up.log); farm=$!
+exec 3< <(exec "$LOCKSTEP_BIN" up --new-farm "$(date -I)" --data farm 2> up.log); farm=$!
 trap 'kill $farm; wait $farm; cd /; chmod -R u+w "$work"; rm -rf "$work"' EXIT
 read -r -t 300 _ <&3 || cannot "$(cat up.log)"
 # shellcheck source=/dev/null
