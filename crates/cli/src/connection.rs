@@ -25,9 +25,8 @@ impl Connection {
 
     pub fn client(&self) -> Result<Client> {
         let server = self.server().ok_or_else(|| {
-            Exit::BAD_INPUT.because(
-                "this needs a farm: give --server, or start `lockstep up --data farm` and then run `. farm/env`",
-            )
+            Exit::BAD_INPUT
+                .because("this needs a farm: give --server, or start `lockstep up` and run the line that it prints")
         })?;
         let token = self.token.as_deref().filter(|token| !token.is_empty());
         let token = token.ok_or_else(|| Exit::BAD_INPUT.because("the farm needs its token: set LOCKSTEP_TOKEN"))?;

@@ -29,11 +29,7 @@ pub struct LocalFarm {
 impl LocalFarm {
     /// It raises the alarm if it stands still for want of disk.
     pub async fn start(hosts: usize, alarm: broadcast::Sender<Error>) -> Result<Self> {
-        let folder = tempfile::Builder::new().prefix("lockstep-").permissions(Permissions::from_mode(0o700)).tempdir();
-        let help = "set TMPDIR to a folder that you can write to";
-        let folder = folder.map_err(|error| {
-            ErrorKind::Internal.because(format!("cannot start a temporary farm: {error}\n help: {help}"))
-        })?;
+        let folder = folder()?;
         let token = lockstep_api::random_name();
         let (listener, url) = super::controller::listen((Ipv4Addr::LOCALHOST, 0).into())?;
         let starting =
@@ -83,6 +79,14 @@ impl LocalFarm {
         let _ = self.objects.forget_verdict(cluster, is_of_branch).await;
         saved
     }
+}
+
+/// A folder for a farm that is thrown away, which only its user can enter.
+pub fn folder() -> Result<TempDir> {
+    let folder = tempfile::Builder::new().prefix("lockstep-").permissions(Permissions::from_mode(0o700)).tempdir();
+    let help = "set TMPDIR to a folder that you can write to";
+    folder
+        .map_err(|error| ErrorKind::Internal.because(format!("cannot start a temporary farm: {error}\n help: {help}")))
 }
 
 /// The clusters' readings, if a batch waits for something or none has been accepted.

@@ -5,6 +5,7 @@ use super::{
     identity::{Choices, DAY, notes_of_folder},
     local::Starting,
     page::PageFlags,
+    temporary,
 };
 use crate::{
     exit::{Exit, Failure, Result},
@@ -14,7 +15,7 @@ use lockstep_api::Client;
 use lockstep_controller::{Config, DiskSharing, Earlier, FILES, Identity, Lasting, Objects, Page, make_folder};
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     net::{SocketAddr, TcpListener},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
@@ -35,9 +36,9 @@ pub struct Up {
     /// How many agents to start
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=2000))]
     hosts: u16,
-    /// The farm's folder. Its queue and results are still there when it is started again
+    /// The folder that keeps the farm's queue and results for its next start. Without it the farm is thrown away at the end
     #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    data: Option<PathBuf>,
     /// Where the API listens; port 0 means the last one if that is free, or else any. Off loopback it speaks only TLS
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
@@ -46,7 +47,7 @@ pub struct Up {
     #[command(flatten)]
     choices: Choices,
     /// Be a temporary farm, which is not noted, and ends when standard input, a pipe from the parent, closes
-    #[arg(long, hide = true)]
+    #[arg(long, hide = true, requires = "data")]
     supervised: bool,
     /// Remove the farm's folder at the end, which a parent that was killed cannot do
     #[arg(long, hide = true, requires = "supervised")]
@@ -56,30 +57,32 @@ pub struct Up {
 }
 
 impl Up {
-    fn lasting(&self) -> Result<Lasting> {
-        // A bare mount point is empty, and a folder whose store has gone has what each start leaves.
-        let is_bare = self.data.read_dir().is_ok_and(|mut entries| entries.next().is_none());
-        let is_new = !is_bare && !self.data.join(STORE_FILE).exists();
-        let notes = notes_of_folder(&self.data)?;
-        let doubted = notes.doubted_mount_point().filter(|_| is_new);
-        let until = if is_new && doubted.is_none() { SystemTime::now() + DAY } else { self.choices.may_begin_until() };
-        let identity = Identity::new(vec![notes], self.choices.forgotten.clone(), until)?;
-        let identity = identity.giving_up_deleted()?;
-        if !controller::has_store(&self.data) {
-            identity.check_may_be_new().map_err(|error| match doubted {
-                Some(point) => {
-                    error.kind.because(format!("{} may be a bare mount point, and {error}", point.display()))
-                }
-                None => error,
-            })?;
+    fn lasting(&self, data: &Path) -> Result<Lasting> {
+        let identity = |until| -> Result<_> {
+            Ok(Identity::new(vec![notes_of_folder(data)?], self.choices.forgotten.clone(), until)?
+                .giving_up_deleted()?)
+        };
+        let mut own = identity(self.choices.may_begin_until())?;
+        if !controller::has_store(data)
+            && let Err(refusal) = own.check_may_be_new()
+        {
+            // A yes stands for the flag, and so overrules no note and no mount that is awaited.
+            own = identity(SystemTime::now() + DAY)?;
+            own.check_may_be_new()?;
+            if !is_new_farm_wanted(data)? {
+                return Err(refusal
+                    .kind
+                    .because(format!("{refusal}. For a farm to throw away, leave out --data"))
+                    .into());
+            }
         }
-        let (earlier, data) = (Some(Earlier::in_file(self.data.join(STORE_FILE))), Some(self.data.clone()));
-        Ok(Lasting { identity, earlier, data, is_alone: true, waits: false })
+        let (earlier, data) = (Some(Earlier::in_file(data.join(STORE_FILE))), Some(data.to_owned()));
+        Ok(Lasting { identity: own, earlier, data, is_alone: true, waits: false })
     }
 
     /// Open pages, printed links and other shells' variables all name the last port.
-    fn listen(&self) -> Result<(TcpListener, String)> {
-        let note = self.data.join(PORT_FILE);
+    fn listen(&self, data: &Path) -> Result<(TcpListener, String)> {
+        let note = data.join(PORT_FILE);
         let last =
             fs::read_to_string(&note).ok().and_then(|port| port.parse().ok()).filter(|_| self.listen.port() == 0);
         let again = last.and_then(|port| controller::listen(SocketAddr::new(self.listen.ip(), port)).ok());
@@ -91,12 +94,19 @@ impl Up {
 
     pub fn run(self, printer: Printer) -> Result<Exit> {
         super::start_logging(printer, "warn")?;
-        let lasting = (!self.supervised).then(|| self.lasting()).transpose()?;
-        let lock = make_folder(&self.data, !self.supervised).and_then(|()| fs::File::open(&self.data));
-        let lock = lock.map_err(Failure::bad_path(&self.data))?;
-        let taken = |_| Exit::BAD_INPUT.because(format!("cannot use {}: another farm has it", self.data.display()));
+        match &self.data {
+            Some(data) => self.serve(data, (!self.supervised).then(|| self.lasting(data)).transpose()?, printer),
+            None => self.serve(temporary::folder()?.path(), None, printer),
+        }
+    }
+
+    fn serve(&self, data: &Path, lasting: Option<Lasting>, printer: Printer) -> Result<Exit> {
+        let lasts = lasting.is_some();
+        let lock = make_folder(data, lasts).and_then(|()| fs::File::open(data));
+        let lock = lock.map_err(Failure::bad_path(data))?;
+        let taken = |_| Exit::BAD_INPUT.because(format!("cannot use {}: another farm has it", data.display()));
         lock.try_lock().map_err(taken)?;
-        let (env, token_file) = (self.data.join(ENV_FILE), self.data.join(TOKEN_FILE));
+        let (env, token_file) = (data.join(ENV_FILE), data.join(TOKEN_FILE));
         if env.exists() && !is_farms_env(&env) {
             return Err(Exit::BAD_INPUT.because(format!("{} is not a farm's; choose another --data", env.display())));
         }
@@ -106,17 +116,17 @@ impl Up {
         }
         let token = fs::read_to_string(&token_file).map_err(Failure::bad_path(&token_file))?.trim().to_owned();
         controller::check_token(&token, self.listen)?;
-        let sharing = if self.supervised { DiskSharing::Temporary } else { DiskSharing::Lasting };
-        let folder = self.data.join("objects");
+        let sharing = if lasts { DiskSharing::Lasting } else { DiskSharing::Temporary };
+        let folder = data.join("objects");
         let objects = Objects::beside_agents(&folder, sharing)?;
-        let flags = if self.supervised { Vec::new() } else { vec!["--uploads".into(), folder.join(FILES).into()] };
-        let (listener, url) = self.listen()?;
+        let flags = if lasts { vec!["--uploads".into(), folder.join(FILES).into()] } else { Vec::new() };
+        let (listener, url) = self.listen(data)?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
         let (page, code) = (self.page.open(|error| error)?, lockstep_api::random_name());
         let link = format!("{}{}", page.url.as_ref().unwrap_or(&url), lockstep_page::links::with_code(&code));
         let mut starts_over = false;
         let ended = super::serve(controller::threads(), async {
-            let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, flags)?;
+            let starting = Starting::agents(self.hosts.into(), &url, &token, data, flags)?;
             let client = Client::new(&url, &token)?;
             let config = Config {
                 objects,
@@ -131,7 +141,7 @@ impl Up {
                 page: Page { code: Some(code), ..page },
             };
             let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
-            let _ = fs::remove_file(self.data.join(UNUSED_TOKEN_FILE));
+            let _ = fs::remove_file(data.join(UNUSED_TOKEN_FILE));
             write_secret(&env, &variables).map_err(Failure::writing(&env))?;
             printer.value(
                 &serde_json::json!({ "server": url, "token": token, "hosts": self.hosts, "env": env.to_string_lossy(), "page": link }),
@@ -147,18 +157,32 @@ impl Up {
             tokio::select! {
                 ended = tasks.join_next() => Ok(ended.transpose().map_err(lockstep_api::Error::from)?.unwrap_or(Ok(()))?),
                 closed = super::parent_gone(), if self.supervised => Ok(closed?),
-                () = await_restored_token(&env, &token_file, &token), if !self.supervised => {
+                () = await_restored_token(&env, &token_file, &token), if lasts => {
                     starts_over = true;
                     Ok(())
                 }
             }
         });
-        let _ = if self.remove_data { fs::remove_dir_all(&self.data) } else { fs::remove_file(&env) };
+        let _ = if self.remove_data { fs::remove_dir_all(data) } else { fs::remove_file(&env) };
         if starts_over {
             return Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into());
         }
         ended
     }
+}
+
+/// Asks at the terminal. Where there is none, the answer is no.
+fn is_new_farm_wanted(data: &Path) -> io::Result<bool> {
+    if !io::stdin().is_terminal() || !io::stderr().is_terminal() {
+        return Ok(false);
+    }
+    write!(
+        io::stderr(),
+        "There is no farm in {}. If its disk is mounted, begin a new one there? [y/N] ",
+        data.display()
+    )?;
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(matches!(&*answer.trim().to_lowercase(), "y" | "yes"))
 }
 
 pub fn is_farms_env(file: &Path) -> bool {

@@ -3,7 +3,6 @@
 use crate::objects::unescape;
 use std::{
     fs,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -20,15 +19,6 @@ fn planned() -> impl Iterator<Item = PathBuf> {
 fn present() -> Option<Vec<PathBuf>> {
     let mounts = procfs::process::Process::myself().ok()?.mountinfo().ok()?;
     Some(mounts.iter().map(|mount| unescape(&mount.mount_point.to_string_lossy()).into()).collect())
-}
-
-/// Whether a folder is empty and has no mount, and is not the working one, nor such as `/tmp` or what `mktemp -d` makes.
-pub fn looks_bare(folder: &Path) -> bool {
-    let is_scratch = |found: fs::Metadata| found.mode() & 0o077 == 0 || found.mode() & 0o1000 != 0;
-    folder.read_dir().is_ok_and(|mut entries| entries.next().is_none())
-        && !folder.metadata().is_ok_and(is_scratch)
-        && !std::env::current_dir().is_ok_and(|working| working == folder)
-        && present().is_some_and(|points| !points.iter().any(|point| point == folder))
 }
 
 /// A mount that is to be at or above a path with no links in it, and is not there yet.

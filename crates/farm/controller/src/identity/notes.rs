@@ -11,14 +11,11 @@ use std::{
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 const VERSION: u32 = 1;
 /// What a disk writes whole or not at all.
 const SECTOR_BYTES: usize = 512;
-/// No farm comes and goes between two folders that are made within this time.
-const SHORTEST_FARM: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Note {
@@ -157,17 +154,6 @@ impl Notes {
         Err(ErrorKind::Unavailable.because(format!(
             "no farm is begun in {place}, since {point} is not mounted, though /etc/fstab or a mount unit names it"
         )))
-    }
-
-    /// What looks like a bare mount point above the place, if it was there before any of the notes' homes, and those have none.
-    /// That no farm is noted then shows nothing, as in a new container.
-    pub fn doubted_mount_point(&self) -> Option<PathBuf> {
-        let point = self.resolved()?.ancestors().find(|folder| folder.exists())?.to_owned();
-        let birth = |folder: &Path| folder.metadata().ok()?.created().ok();
-        let first_use = birth(&point)? + SHORTEST_FARM;
-        let is_newer = |home: &PathBuf| home.ancestors().filter_map(birth).any(|birth| birth > first_use);
-        let may_have_forgotten = self.folders.iter().take(self.copies).all(|home| !home.exists() && is_newer(home));
-        (may_have_forgotten && mounts::looks_bare(&point)).then_some(point)
     }
 
     /// The folder's path with no links in it, as far as it exists.
