@@ -275,22 +275,58 @@ fn a_flag_from_a_day_to_come_changes_nothing_where_there_is_a_farm() {
 }
 
 #[test]
-fn up_begins_no_farm_beneath_an_empty_folder_that_is_older_than_the_home_of_its_notes() {
+fn up_begins_a_farm_in_a_folder_only_by_the_flag() {
+    let scratch = Scratch::new();
+    scratch.shell("mkdir -m 755 old bare known working; mkdir -m 700 temporary; mkdir new");
+    for (home, working, data) in [
+        ("new/1", ".", "bare/farm"),
+        ("new/2", ".", "temporary/farm"),
+        ("new/3", "working", "farm"),
+        ("old", ".", "known/farm"),
+    ] {
+        let up = || {
+            let mut up = scratch.command(&["up", "--hosts", "0", "--data", data]);
+            up.env("XDG_STATE_HOME", scratch.path(home)).current_dir(scratch.path(working));
+            up
+        };
+        let (refused, folder) =
+            (up().env_remove("LOCKSTEP_NEW_FARM").output().unwrap(), scratch.path(working).join(data));
+        assert_eq!((refused.status.code(), folder.exists()), (Some(3), false));
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("--new-farm"));
+        let _up = spawn(up());
+        eventually("it serves", || folder.join("env").exists().then_some(()));
+    }
+}
+
+#[test]
+fn or_by_a_yes_at_the_terminal() {
     let mut scratch = Scratch::new();
     scratch.set_env("LOCKSTEP_NEW_FARM", "2020-01-01");
-    scratch.shell("mkdir -m 755 old bare known working; mkdir -m 700 temporary; sleep 0.2; mkdir new");
-    let is_served = |home: &str, working: &str, data: &str| {
-        let mut up = scratch.command(&["up", "--hosts", "0", "--data", data]);
-        up.env("XDG_STATE_HOME", scratch.path(home)).current_dir(scratch.path(working));
-        let mut up = spawn(up);
-        eventually("it serves or ends", || match up.0.try_wait().unwrap() {
-            Some(_) => Some(false),
-            None => scratch.path(working).join(data).join("env").exists().then_some(true),
-        })
+    let answering = |answer: &str| {
+        let script = "import os, sys; own, its = os.openpty(); os.write(own, sys.argv[1].encode() + b'\\n')\n\
+                      os.set_inheritable(own, True); os.dup2(its, 0); os.dup2(its, 2); os.execv(sys.argv[2], sys.argv[2:])";
+        scratch.other_command("python3", &["-c", script, answer, BINARY, "up", "--hosts", "0", "--data", "farm"])
     };
-    let knows_births = scratch.path("bare").metadata().unwrap().created().is_ok();
-    assert_eq!(is_served("new/1", ".", "bare/farm"), !knows_births);
-    assert!(is_served("new/2", ".", "temporary/farm"));
-    assert!(is_served("new/3", "working", "farm"));
-    assert!(is_served("old", ".", "known/farm"));
+    for answer in ["", "n"] {
+        assert_eq!((answering(answer).status().unwrap().code(), scratch.path("farm").exists()), (Some(3), false));
+    }
+    let _up = spawn(answering("y"));
+    eventually("it serves", || scratch.path("farm/env").exists().then_some(()));
+}
+
+#[test]
+fn up_with_no_folder_needs_no_flag_and_leaves_nothing() {
+    let mut scratch = Scratch::new();
+    scratch.shell("mkdir tmp");
+    scratch.set_env("LOCKSTEP_NEW_FARM", "2020-01-01");
+    scratch.set_env("TMPDIR", &scratch.path("tmp").to_string_lossy());
+    let mut up = spawn(scratch.command(&["up"]));
+    let env = eventually("it serves", || files_in(scratch.path("tmp")).into_iter().find(|file| file.ends_with("env")));
+    scratch.write("e.toml", napper("e", 0.0, 0));
+    let script = r#". "$1" && "$0" run e.toml --batch b && "$0" batches b"#;
+    assert!(scratch.other_command("sh", &["-c", script, BINARY, &env.to_string_lossy()]).status().unwrap().success());
+    up.signal(rustix::process::Signal::TERM);
+    assert!(up.0.wait().unwrap().success());
+    assert_eq!(scratch.shell("ls -A tmp"), "");
+    assert!(!scratch.path(".state/lockstep/farms").exists());
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: If a new container makes a mount point itself and its disk is late, `up` begins a new farm in a missing folder beneath it. The mount then hides what that farm accepted.
+# Expects: `up` begins no farm beneath a mount point that was made anew, though its notes are gone.
 # The mount is in a namespace of its own. CONTROL=1 keeps the notes.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec unshare -m $([ "$UID" = 0 ] || echo -r) python3 -B - <<'PY'
 import contextlib, shlex
