@@ -25,9 +25,13 @@ impl Renewal {
         Self { at: Instant::now(), since_boot }
     }
 
+    pub fn age(self) -> Duration {
+        self.at.elapsed().max(Self::now().since_boot - self.since_boot)
+    }
+
     /// Whether no rival can answer for a while yet.
     pub fn is_fresh(self) -> bool {
-        self.at.elapsed().max(Self::now().since_boot - self.since_boot) < LEASE - RENEWAL
+        self.age() < LEASE - RENEWAL
     }
 }
 

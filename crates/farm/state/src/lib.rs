@@ -24,7 +24,7 @@ mod writer;
 pub use epoch::Epoch;
 pub use follower::{Follower, LOOK_GAP, is_latest, is_overwritten, salvage, stop_any_leader};
 pub use format::{FIRST_FORMAT, is_snapshot, read_intact, seal, unseal};
-pub use lease::{LEASE, Lease, RENEWAL};
+pub use lease::{LEASE, Lease, RENEWAL, Renewal};
 pub use records::{Records, Write, under};
 pub use state::{CLUSTERS, Candidate, HOSTS, REVOCATIONS, State};
 pub use writer::{Appender, Writer};

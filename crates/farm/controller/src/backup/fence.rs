@@ -4,6 +4,7 @@
 //! The state stays as it is until then. A restore that finds such a number takes it over, so of all that overlap only one
 //! can begin that epoch, however long any of them is paused.
 
+use super::stalls::Stalls;
 use crate::{Objects, farm, identity::Halt, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{Error, ErrorKind, Position, Result};
@@ -54,7 +55,7 @@ impl<'a> Fence<'a> {
     /// halt where there is none.
     pub async fn raise(
         objects: &'a Objects,
-        backup: Option<&State>,
+        backup: Option<(&State, &Stalls)>,
         vet: impl AsyncFn(Option<State>) -> Result<State>,
     ) -> Result<Self> {
         let bucket = objects.state_as_it_is(READ_PATIENCE);
@@ -66,7 +67,11 @@ impl<'a> Fence<'a> {
                 Ok(Some(state)) if *own_epoch.get_or_insert(state.position().epoch) != state.position().epoch => {
                     return Err(overtaken());
                 }
-                Ok(Some(state)) => vet(Some(state.clone())).await?,
+                Ok(Some(state)) => {
+                    let state = vet(Some(state.clone())).await?;
+                    backup.iter().try_for_each(|(_, stalls)| stalls.check(&state))?;
+                    state
+                }
                 Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
                 // Such a log cannot be claimed, so what is left of it begins another first.
                 unread => {
@@ -98,7 +103,7 @@ impl<'a> Fence<'a> {
             // The store may have gone back to within a restore that has ended.
             let latest = lacking.iter().map(|seen| seen.epoch).fold(state.position().epoch, u64::max);
             if state.records.get::<u64>(NEXT_EPOCH)?.is_none_or(|number| number <= latest) {
-                let epoch = epoch_after(backup.into_iter().chain([&state]), &lacking)?;
+                let epoch = epoch_after(backup.iter().map(|(state, _)| *state).chain([&state]), &lacking)?;
                 writes.push(Write::put(NEXT_EPOCH.to_owned(), &epoch.number));
                 lifting.push(Write::Delete(NEXT_EPOCH.to_owned()));
             }

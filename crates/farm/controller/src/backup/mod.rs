@@ -4,6 +4,7 @@
 
 mod fence;
 mod restore;
+mod stalls;
 
 pub use restore::{restore, restore_as_it_is};
 

@@ -4,6 +4,7 @@ use super::{
     CONTENTS, Contents, OBJECTS_AT_ONCE, Summary, check_whole,
     fence::{Fence, restoring},
     no_farm, owner_of,
+    stalls::Stalls,
 };
 use crate::{
     Objects, farm,
@@ -29,8 +30,14 @@ struct Kept<'a> {
 }
 
 /// Fails unless an object is as it was backed up, and copies it if there is a place for that.
-async fn read<'a>(from: &Objects, name: &'a str, digest: &'a str, to: Option<&Objects>) -> Result<Kept<'a>> {
-    match from.pass_through(name, to).await? {
+async fn read<'a>(
+    from: &Objects,
+    name: &'a str,
+    digest: &'a str,
+    to: Option<&Objects>,
+    progress: impl Fn() + Clone + Send + 'static,
+) -> Result<Kept<'a>> {
+    match from.pass_through_with(name, to, progress).await? {
         Some(found) if found.digest == digest => {
             Ok(Kept { name, digest, bytes: found.bytes, is_intact: found.is_intact })
         }
@@ -62,7 +69,7 @@ async fn copy(from: &Objects, to: &Objects, kept: &[Kept<'_>]) -> (Vec<String>, 
             Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
             _ => {}
         }
-        read(from, name, digest, Some(to)).await.map(drop)
+        read(from, name, digest, Some(to), || ()).await.map(drop)
     };
     let copies = stream::iter(kept).take_while(|_| future::ready(failure.get().is_none())).map(copy);
     let note = async |copied: Result<()>| drop(copied.map_err(|error| failure.set(error)));
@@ -110,6 +117,7 @@ async fn vet(objects: &Objects, farm: FarmId, found: Option<State>) -> Result<St
 
 /// It changes nothing unless the backup is whole, and fits.
 pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
+    let stalls = Stalls::watch(objects).await;
     let unfinished = || ErrorKind::BadInput.because("that place has no backup, or only one that was never finished");
     let fetch = || async { from.whole(CONTENTS).await?.ok_or_else(unfinished) };
     let Contents { mut state, objects: listed } =
@@ -117,14 +125,16 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     if objects.whole(CONTENTS).await?.is_some() && objects.mark().await?.is_none() {
         return Err(ErrorKind::BadInput.because("the place to restore into holds a backup; choose another"));
     }
-    let reads = stream::iter(&listed).map(|(name, digest)| read(from, name, digest, None));
+    let reading = stalls.clone();
+    let progress = move || _ = reading.note_progress();
+    let reads = stream::iter(&listed).map(|(name, digest)| read(from, name, digest, None, progress.clone()));
     let kept: Vec<_> = reads.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
     let (kept, damaged): (Vec<_>, Vec<_>) = kept.into_iter().partition(|object| object.is_intact);
     check_room(objects, &kept, serde_json::to_vec(&state)?.len()).await?;
 
     farm::drop_drain_deadlines(&mut state.records)?;
     let farm = state.farm;
-    let fence = Fence::raise(objects, Some(&state), async |found| vet(objects, farm, found).await).await?;
+    let fence = Fence::raise(objects, Some((&state, &stalls)), async |found| vet(objects, farm, found).await).await?;
     if farm::may_be_deleting(&fence.found.records, &kept.iter().filter_map(|it| owner_of(it.name)).collect()) {
         objects.outlast_requests().await;
     }

@@ -80,12 +80,22 @@ impl Objects {
     /// Reads an object to its end unless it is not there, and copies it if there is a place for that.
     /// It may be altered on its way, so what no seal or name bears out must be read twice alike.
     pub(crate) async fn pass_through(&self, name: &str, to: Option<&Self>) -> Result<Option<Passed>> {
+        self.pass_through_with(name, to, || ()).await
+    }
+
+    /// The same, with a call for each chunk that comes.
+    pub(crate) async fn pass_through_with(
+        &self,
+        name: &str,
+        to: Option<&Self>,
+        progress: impl Fn() + Clone + Send + 'static,
+    ) -> Result<Option<Passed>> {
         let (path, mut tries, mut digests) = (path_of(name)?, 0, Vec::new());
         let has_sum = path.extension() == Some(seal::EXTENSION) || path.filename().is_some_and(upload::is_digest);
         loop {
             let Some(object) = found(self.get(&path).await)? else { return Ok(None) };
-            let reading = Arc::default();
-            let body = watched(&path, self.body(&path, object), &reading);
+            let (reading, progress) = (Arc::default(), progress.clone());
+            let body = watched(&path, self.body(&path, object).inspect(move |_| progress()).boxed(), &reading);
             let only_checks = !has_sum && digests.len() % 2 == 1;
             let passed = match to.filter(|_| !only_checks) {
                 Some(to) => to.write(path.clone(), body, false).await,

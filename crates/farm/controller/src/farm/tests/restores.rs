@@ -1,7 +1,8 @@
 //! What a restore keeps of the store that it replaces.
 
 use super::{
-    interruptions::{Bucket, farm, lead},
+    faulty::{Fault, Faulty, Harm},
+    interruptions::{Bucket, farm, grant, lead},
     *,
 };
 use crate::{
@@ -207,4 +208,38 @@ async fn a_drain_that_only_the_backup_has_goes_on_with_no_deadline() {
         Ok((record.draining, record.drain.time_left()))
     };
     assert_eq!(lead(lost.objects(), read).await, Ok((true, None)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_stalls_for_a_minute_before_its_halt_gives_up_nothing_that_was_confirmed_meanwhile() {
+    let (whole, backup) = farm().await;
+    for (is_at_backup, has_gone_on, stall_s) in itertools::iproduct!([false, true], [false, true], [30, 61]) {
+        for request in 0.. {
+            let store = whole.copy();
+            let (fault, stalled) =
+                (Fault { harm: Harm::Pause, is_applied: false, request }, if is_at_backup { &backup } else { &store });
+            let view = Faulty::new(stalled.0.clone(), fault);
+            let faulty = Objects::new(view.clone(), None);
+            let (to, from) = if is_at_backup { (store.objects(), faulty) } else { (faulty, backup.objects()) };
+            let mut restoring = std::pin::pin!(restore(&to, &from));
+            let has_ended = view.stopped.run_until_cancelled(&mut restoring).await.is_some();
+            if has_ended || crate::identity::Halt::of(&store.state().await.unwrap()).unwrap().is_some() {
+                assert!(request > 2);
+                break;
+            }
+            if has_gone_on {
+                lead(store.objects(), async |leader| leader.create_token(grant("later"))).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_secs(stall_s)).await;
+            view.woken.cancel();
+            let restored = restoring.await.map(drop).map_err(|error| error.kind);
+            let tokens = lead(store.objects(), async |leader| Ok(leader.tokens().len())).await.unwrap();
+            match (stall_s, has_gone_on) {
+                (61, true) => assert_eq!((restored, tokens), (Err(ErrorKind::Conflict), 3), "{fault:?}"),
+                // One that stalled in its first look at the store cannot know that nothing has changed.
+                (61, false) if !is_at_backup => assert_eq!(tokens, 2),
+                _ => assert_eq!((restored, tokens), (Ok(()), 2), "{fault:?}"),
+            }
+        }
+    }
 }
