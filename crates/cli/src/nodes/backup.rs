@@ -90,7 +90,7 @@ impl Restore {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         let store = self.farm.place()?;
         let Some(from) = self.from else {
-            return report(printer, "Restored", finish(backup::restore_as_it_is(&store.open()?))?);
+            return report_restore(printer, finish(backup::restore_as_it_is(&store.open()?))?);
         };
         check_apart(&store, &from)?;
         let (backup, objects) = (from.open()?, store.make()?);
@@ -109,12 +109,21 @@ impl Restore {
         // The same farm's token may have been changed on purpose.
         let env = copy_token(summary.replaced_another)?.map(|token| token.with_file_name(ENV_FILE));
         let _ = env.filter(|env| is_farms_env(env)).map(fs::remove_file);
-        report(printer, "Restored", summary)
+        report_restore(printer, summary)
     }
 }
 
 fn finish(work: impl Future<Output = lockstep_api::Result<Summary>>) -> Result<Summary> {
     Ok(super::controller::threads().enable_all().build()?.block_on(work)?)
+}
+
+/// No restore can know that the store had the farm's last changes, so each says this.
+fn report_restore(printer: Printer, summary: Summary) -> Result<Exit> {
+    printer.notice(
+        "if the store was lost or had gone back, tokens that were revoked in the lost time may work again, and so may \
+         sessions that signed out of the page. Check `lockstep token list`, and revoke such tokens again",
+    );
+    report(printer, "Restored", summary)
 }
 
 fn report(printer: Printer, done: &str, summary: Summary) -> Result<Exit> {

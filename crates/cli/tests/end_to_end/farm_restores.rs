@@ -296,3 +296,17 @@ fn a_restore_of_a_lost_store_brings_back_no_deadline_of_a_drain() {
     nodes.await_host("b", "state", "draining");
     assert_eq!(nodes.host("b").unwrap()["unmoved"], 0);
 }
+
+#[test]
+fn a_restore_says_that_it_may_revive_tokens_and_does_if_no_node_is_left() {
+    let nodes = Nodes::new(1);
+    let (controller, revoked) = (nodes.controller(0, DATA), token_of(&nodes, "revoked"));
+    nodes.lockstep(BACK_UP).ok();
+    nodes.lockstep(&["token", "revoke", &revoked]).ok();
+    drop(controller);
+    nodes.shell("rm -r data .state");
+    let said = nodes.lockstep(RESTORE).exits(0).stderr;
+    assert!(said.contains("revoked") && said.contains("signed out"), "{said}");
+    let _controller = nodes.controller(0, DATA);
+    assert!(nodes.lockstep(&["token", "list"]).ok().contains("revoked"));
+}
