@@ -120,8 +120,9 @@ async fn await_empty(client: &Client, mut host: Host, printer: Printer) -> Resul
     print_hosts(printer, std::slice::from_ref(&host))?;
     match host.unmoved {
         0 => Ok(()),
-        count => Err(Exit::SERVICE
-            .because(format!("{count} of its clusters had not moved by the deadline or its agent's end, and failed"))),
+        count => Err(Exit::SERVICE.because(format!(
+            "{count} of its clusters had not moved by the deadline or the loss of a host, and failed"
+        ))),
     }
 }
 

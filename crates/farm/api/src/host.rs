@@ -21,7 +21,7 @@ pub struct Host {
     /// Why a host that is being drained is not empty yet, if a cluster has failed to move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
-    /// How many clusters have failed during its drain, at the deadline or with the host.
+    /// How many clusters have failed during its drain, at the deadline or with any of their hosts.
     #[serde(default)]
     pub unmoved: usize,
 }

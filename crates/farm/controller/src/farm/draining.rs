@@ -114,10 +114,7 @@ impl Leader {
             }
             let why = cluster.moves.setback.as_ref().map(|(why, _)| format!(": {why}")).unwrap_or_default();
             let reason = format!("host {name} was drained, and the cluster had not moved by the deadline{why}");
-            let hosts = cluster.hosts();
-            hosts.iter().for_each(|host| farm.note_unmoved(host, id));
             self.fail(farm, id, Loss { was_drained: true, ..Loss::new(Cause::LostHost, reason) });
-            self.journal.write(Vec::from_iter(hosts.iter().filter_map(|it| farm.hosts.get(it)).flat_map(Host::save)));
         }
     }
 
@@ -187,15 +184,6 @@ impl Farm {
             && !self.stranded.values().any(|(record, _)| record.hosts.iter().any(|own| own == host))
     }
 
-    /// Takes in that a cluster is about to fail with a host, in case somebody waits for that host's drain.
-    pub(super) fn note_unmoved(&mut self, name: &str, id: ClusterId) {
-        let is_news =
-            |it: &Cluster| it.loss.is_none() && !it.is_trunk() && it.part_on(name).is_some_and(|part| !part.is_over());
-        if let Some(host) = self.hosts.get_mut(name).filter(|host| host.record.draining) {
-            host.record.drain.unmoved += usize::from(self.clusters.get(&id).is_some_and(is_news));
-        }
-    }
-
     /// Ends the tries at moving a host's clusters whose drain has been undone, or whose new hosts take no more work.
     fn give_up_vain_moves(&self, host: &str) {
         for (_, Cluster { parts, moves, .. }) in self.clusters.on(host) {
@@ -244,7 +232,7 @@ mod tests {
         tests::{HOST, Stores, add_callers, episode},
     };
     use futures_util::FutureExt;
-    use lockstep_api::{DrainRequest, link::PartState};
+    use lockstep_api::{DrainRequest, Record, link::PartState};
     use lockstep_placing::Kind;
 
     #[tokio::test]
@@ -279,6 +267,41 @@ mod tests {
             assert_eq!(names.map(|name| farm.hosts[name].record.drain.unmoved), [1, 1, 0]);
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn so_does_one_that_fails_with_its_other_host_whether_a_peer_or_the_leader_notices_first() {
+        for is_peer_first in [true, false] {
+            let work = async |leader: &Arc<Leader>| {
+                let (id, [drained, _, dying]) = add_spread(leader).await;
+                Hosts::of(leader).drain("a", true).unwrap();
+                let notice = || drained.end(id, Record::failed(Cause::LostPeer, "its peer has gone"));
+                let unmoved = || Hosts::of(leader).list()[0].unmoved;
+                if is_peer_first {
+                    notice();
+                    assert_eq!(unmoved(), 1);
+                }
+                dying.hang_up();
+                let restarted = Agent { incarnation: 2, ..FakeAgent::describe("undrained") };
+                FakeAgent::join_as(leader, restarted, Vec::new()).unwrap();
+                notice();
+                unmoved()
+            };
+            assert_eq!(Stores::new().term(usize::MAX, work).await, Some(1));
+        }
+    }
+
+    /// It is on the hosts `a`, `b` and `undrained`.
+    async fn add_spread(leader: &Arc<Leader>) -> (ClusterId, [FakeAgent; 3]) {
+        let (id, names) = (ClusterId::random(), ["a", "b", "undrained"]);
+        let agents = names.map(|name| FakeAgent::join(leader, name));
+        let origin =
+            Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap(), team: <_>::default() };
+        let hosts = names.map(str::to_owned).into();
+        let cluster = Cluster::new(origin, Arc::new(episode()), Kind::of(&episode()), hosts, Demand::default());
+        leader.add_cluster(&mut leader.farm(), id, cluster);
+        agents.iter().for_each(|agent| agent.report(id, PartState::Paused));
+        (id, agents)
     }
 
     #[tokio::test]

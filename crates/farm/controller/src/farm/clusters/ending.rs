@@ -42,6 +42,11 @@ impl Leader {
         id: ClusterId,
         state: PartState,
     ) {
+        let is_its =
+            farm.clusters.get(&id).and_then(|cluster| cluster.part_on(host)).is_some_and(|part| !part.is_over());
+        if is_its && matches!(&state, PartState::Ended(record, _) if record.cause == Some(Cause::LostPeer)) {
+            self.count_unmoved(farm, id);
+        }
         let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else {
             return self.disown(farm, host, id);
         };
@@ -56,6 +61,9 @@ impl Leader {
 
     /// Gives up on a cluster. Its remaining parts stop and hand in what they have.
     pub(in crate::farm) fn fail(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
+        if loss.cause == Cause::LostHost {
+            self.count_unmoved(farm, id);
+        }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         // A part's peers notice that it is gone before its lease runs out, but the lost host is the cause.
         if cluster.loss.as_ref().is_none_or(|known| loss.cause > known.cause) {
@@ -63,6 +71,19 @@ impl Leader {
         }
         farm.abort_parts(id);
         self.review(farm, id);
+    }
+
+    /// Takes in that a cluster is failing for want of a host, in case somebody waits for the drain of any of its hosts.
+    fn count_unmoved(&self, farm: &mut Farm, id: ClusterId) {
+        let is_news = |it: &&mut Cluster| it.loss.is_none() && !it.is_trunk() && !it.moves.is_unmoved;
+        let Some(cluster) = farm.clusters.get_mut(&id).filter(is_news) else { return };
+        cluster.moves.is_unmoved = true;
+        for part in cluster.parts.iter().filter(|part| !matches!(part.standing, Standing::Held(PartState::Ended(..)))) {
+            if let Some(host) = farm.hosts.get_mut(&part.host).filter(|host| host.record.draining) {
+                host.record.drain.unmoved += 1;
+                self.journal.write(host.save());
+            }
+        }
     }
 
     /// Ends a cluster if nothing more is to come from any of its parts.

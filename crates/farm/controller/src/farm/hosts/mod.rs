@@ -229,7 +229,6 @@ impl<'a> Hosts<'a> {
             if may_live(id) && farm.clusters.get(&id).is_some_and(|cluster| cluster.batch().is_none()) {
                 farm.limbo.insert(name.to_owned(), Duration::ZERO);
             } else {
-                farm.note_unmoved(name, id);
                 self.lose_part(farm, id, name, Loss::new(Cause::LostHost, format!("host {name} was lost: {why}")));
             }
         }

@@ -35,6 +35,8 @@ pub struct Moves {
     pub failures: u32,
     /// Its last setback is unlikely to pass soon.
     pub is_stuck: bool,
+    /// Its hosts' drains have counted it as failed.
+    pub is_unmoved: bool,
 }
 
 /// Keeps calls from a cluster's parts while it moves, so that each reaches the host that has it afterwards, in order.
@@ -101,7 +103,7 @@ pub struct Drain {
     /// Set if it is drained only because this incarnation of its agent is stopping.
     pub only_while: Option<u64>,
     pub deadline_ms: Option<u64>,
-    /// How many clusters have failed at the deadline, or with the host.
+    /// How many clusters have failed at the deadline, or with any of their hosts.
     pub unmoved: usize,
     /// How much of that time leaders have seen pass, before `since`. Dates may be wrong.
     spent_ms: u64,
