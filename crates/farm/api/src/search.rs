@@ -104,6 +104,11 @@ impl SearchStatus {
     pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
         self.findings.iter().map(|finding| finding.cluster).chain(self.no_verdict.iter().map(|kind| kind.cluster))
     }
+
+    /// Those of them whose results the farm must have.
+    pub fn stored_runs(&self) -> impl Iterator<Item = ClusterId> {
+        self.runs().filter(|run| self.no_verdict.iter().all(|kind| kind.cluster != *run || kind.is_stored))
+    }
 }
 
 /// What became of the branches that began. Each is counted once.
@@ -141,6 +146,9 @@ impl Outcomes {
 pub struct NoVerdict {
     /// The one with the fewest faults. Its results are kept, if its host could hand them in.
     pub cluster: ClusterId,
+    /// Whether the farm has stored that run's results.
+    #[serde(default)]
+    pub is_stored: bool,
     pub kind: NoVerdictKind,
     /// As in that run's report.
     pub reason: String,

@@ -119,6 +119,7 @@ impl Tally {
             after.map(|(action, member)| format!("{action} of {}", episode.table_of(member))).collect();
         let new = NoVerdict {
             cluster: run.cluster,
+            is_stored: false,
             kind,
             reason: record.reason.clone().unwrap_or_default(),
             busiest: busiest.filter(|_| kind == NoVerdictKind::CutOff).map(|member| member.name.clone()),

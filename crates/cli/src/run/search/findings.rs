@@ -131,7 +131,7 @@ impl Findings<'_> {
             let (finished, lack) = match self.save_one(&run, &saver).await? {
                 Ok(saved) => saved,
                 Err(why) => {
-                    let was_stored = run.is_failure || run.report.is_ok();
+                    let was_stored = run.report.is_ok() || status.stored_runs().contains(&run.cluster);
                     losses.extend(was_stored.then(|| format!("{}: its results are lost: {why}", run.name)));
                     cases.add_error(&run.name, &run.notes[1]);
                     folders.push(None);

@@ -6,7 +6,7 @@ use super::{
     batches::verdicts::read_chunk,
     state::{
         BATCH_FOLDER, Batch, BatchRecord, CLUSTER_FOLDER, ClusterRecord, ENDED_FOLDER, Origin, VerdictRecord,
-        missing_upload, uploads_of, verdict_folders,
+        missing_upload, note_kept, uploads_of, verdict_folders,
     },
     uploads,
 };
@@ -51,8 +51,9 @@ impl Inventory<'_> {
                 self.intact(owner, batch.record.latest_snapshot(&folder, objects).await)?.flatten()
             && batch.record.ended_at_s.is_some()
         {
-            self.check_results(owner, status_in(&search)?.findings.into_iter().map(|finding| finding.cluster), false)
-                .await?;
+            let mut status = status_in(&search)?;
+            note_kept(&mut status, id, self.records);
+            self.check_results(owner, status.stored_runs(), false).await?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use crate::{
     farm::{
         clusters::inspector::Inspector,
         leader::Leader,
-        state::{Batch, BatchRecord, Farm, Queue, digest_of, kept_folder, kept_key, unknown_batch},
+        state::{Batch, BatchRecord, Farm, Queue, digest_of, kept_folder, kept_key, note_kept, unknown_batch},
     },
     source::{Descent, Rank, Saved, Snapshot, status_in},
     store::Write,
@@ -103,6 +103,7 @@ impl<'a> Searches<'a> {
 
     pub async fn status(self, id: &str) -> Result<SearchStatus> {
         let mut status = self.stored_status(id).await?;
+        note_kept(&mut status, id, &self.leader.journal.state().records);
         if self.leader.farm().batch(id)?.record.state == lockstep_api::BatchState::Cancelled {
             status.outcomes.cut_off += std::mem::take(&mut status.outcomes.running);
         }

@@ -17,6 +17,13 @@ pub fn kept_key(id: &str, cluster: ClusterId) -> String {
     format!("{}{cluster}", kept_folder(id))
 }
 
+/// A run with no verdict may have been lost with its host, so only the store knows which of those it has kept.
+pub fn note_kept(status: &mut SearchStatus, id: &str, records: &lockstep_state::Records) {
+    for kind in &mut status.no_verdict {
+        kind.is_stored = records.get(&kept_key(id, kind.cluster)) == Ok(Some(()));
+    }
+}
+
 /// What this leader has stored for a search. It deletes nothing that an earlier one stored, until the batch goes: this may
 /// be an older copy of the store, and a later one may have that as a finding.
 #[derive(Default)]

@@ -39,7 +39,7 @@ pub use farm::Farm;
 pub use fitness::Fitness;
 pub use host::{HOST_FOLDER, Host, HostRecord, Presence, host_key};
 pub use job::{Open, Pending, recording_folder};
-pub use kept::{digest_of, kept_folder, kept_key};
+pub use kept::{digest_of, kept_folder, kept_key, note_kept};
 pub use link::{Heard, Link, Mail, out_of_reach};
 pub use loss::Loss;
 pub use moves::{Drain, Gate};

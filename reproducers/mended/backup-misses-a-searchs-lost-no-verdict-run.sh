@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: `backup` exits with 0 though the store has lost the run of a search's `no-verdict` folder.
+# Expects: `backup` and `collect` both exit with 3 if the store has lost the run of a search's `no-verdict` folder.
 # CONTROL=1 deletes a finding's results instead.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *
@@ -28,9 +28,10 @@ kill = "server"
         farm.command("search", "e.toml", "--for", f"{seconds}s", "--batch", batch := f"s{seconds}", seconds=300)
         if os.path.exists(folder):
             break
+    farm.must("backup", "--data", "controller", "whole")
     shutil.rmtree("controller/objects/v1/results/" + json.load(open(f"{folder}/report.json"))["id"])
     collect, backup = farm.command("collect", batch, "--out", "again"), farm.command("backup", "--data", "controller", "bk")
-    done(int(backup.returncode != 3), f"backup exits {backup.returncode}; collect gives {glob.glob('again/*')} {collect.stderr!r}")
+    done(int(backup.returncode != 3 or collect.returncode != 3 or "are lost" not in collect.stderr), f"backup exits {backup.returncode}; collect gives {glob.glob('again/*')} {collect.stderr!r}")
 
 run(steps)
 PY
