@@ -20,9 +20,11 @@ with a wrong bucket, with no notes, and at an upgrade. Nothing in an empty store
 `--new-farm DAY` lets a controller begin a farm until the end of the next day in UTC, which covers every zone's today. A later date is refused. Notes, marks and `fstab` still refuse while it holds,
 so they stay. `--forget-farm` of a farm that this controller has noted also begins another, as before.
 
-`up` stays one command. It needs the flag in a folder that is there and empty, or that has lost its store.
+`up --data` follows the same rule, and at a terminal it asks. With no `--data` it is a farm to throw away, which has nothing to lose, so the first command that a new user types still needs no flag.
+
+Up to 0ff946fc it guessed instead. It began a farm in a missing folder, unless the dates of birth of the folder above and of its notes' home suggested a new container. A mount point that
+[was made anew](bugs/up-begins-a-farm-beneath-a-new-mount-point.md) has the same bytes and dates as a new machine, so no such guess can work.
 
 ## Costs and limits
 
 Every script that starts a controller on a new store needs the flag. For up to two days a flag that was left gives only the earlier guards, and one that is computed at each start does so for ever.
-`up` in a missing folder beneath a bare mount point has those guards, and [the dates of birth of that and of its notes' home](bugs/up-begins-a-farm-beneath-a-bare-mount-point.md).

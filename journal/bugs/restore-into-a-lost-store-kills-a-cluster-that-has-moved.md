@@ -8,3 +8,5 @@
 - **Cost:** In such a farm, a cluster that was lost between two leaders is failed up to 10 s later. One whose new host stays away for longer is still lost, as on any silent host.
 - **What the first fix missed:** A second tester, a model, showed a cluster that had ended meanwhile, one whose parts had changed places, and hosts that all came late. Agents now say where a part's cluster is unless it is fenced, every holder is asked, and the 10 s stand still while hosts are silent together. Those three were checked with separate processes, and have no test of their own.
 - **Status meanwhile:** A cluster that is being looked for read as `starting`. Its status now waits, as `a_cluster_that_a_restored_farm_is_looking_for_has_no_status` shows.
+
+**Replaced.** A restored farm [no longer looks for clusters](../restores-against-moves.md). With the store lost this one is reported failed, and `farm/tests/restores.rs` requires that.

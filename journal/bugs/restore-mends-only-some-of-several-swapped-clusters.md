@@ -6,3 +6,5 @@
 - **Fix:** A restored farm asks about every spread cluster whenever its hosts connect, and after a move that has failed. A swap closes no link. A move stops before its fence if a part that is to leave is not the one that it expects.
 - **Test:** `a_restored_farm_asks_again_for_the_order_of_parts_if_a_link_breaks_first`. The tester's three scripts each passed three times; the batch and the drain have no test of their own.
 - **Cost:** In a farm that was ever restored, a host that connects costs one call to each part of its spread clusters.
+
+**Replaced.** A restored farm [no longer looks for clusters](../restores-against-moves.md). With the store lost this one is reported failed, and `farm/tests/restores.rs` requires that.

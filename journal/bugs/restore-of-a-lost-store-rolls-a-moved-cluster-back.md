@@ -8,3 +8,5 @@
 - **Cost:** In a farm that has been restored, a caller's cluster whose move a change of leader cuts short stands still for 10 s more, or [longer while hosts are spared](once-restored-farm-fails-a-move-at-a-change-of-leader.md).
 - **Limits,** from reading the code: if `b` too stays away for that whole lease, [the old copy still wakes](restore-wakes-an-old-copy-while-its-new-host-is-away.md), since the leader cannot tell this from a move that was never decided. And if the host that was cut off has a part that stayed, of a spread cluster, that part stays fenced.
 - **Not enough:** Waiting only while `may_have_moved`, since the fenced part's report ends that.
+
+**Replaced.** A restored farm [no longer looks for clusters](../restores-against-moves.md). With the store lost this one is reported failed, and `farm/tests/restores.rs` requires that.

@@ -7,3 +7,5 @@
 - **Test:** `a_restored_farm_finishes_a_forgotten_move_that_both_hosts_await`. The tester's script now passes.
 - **Cost:** One more kind of answer between agents and the leader.
 - **Limits:** It is only for a caller's cluster with one part, whose two hosts come within a lease. A spread one still fails.
+
+**Replaced.** A restored farm [no longer looks for clusters](../restores-against-moves.md). With the store lost this one is reported failed, and `farm/tests/restores.rs` requires that.

@@ -7,3 +7,4 @@
 - **Test:** `up_begins_no_farm_beneath_an_empty_folder_that_is_older_than_the_home_of_its_notes`.
 - **Cost:** A first `up --data /srv/farm` in a new container whose `/srv` is empty needs the flag.
 - **Left:** [A mount point that is as new as the notes' home](up-begins-a-farm-beneath-a-new-mount-point.md).
+- **Replaced:** `up --data` now [always asks](../beginning-a-farm.md#the-rule), and the dates of birth have gone. The test is `up_begins_a_farm_in_a_folder_only_by_the_flag`.
