@@ -131,6 +131,8 @@ impl Batches<'_> {
     ) -> bool {
         let Heard { kept, forgotten } = self.hear(farm, id, slot, cluster, record, self.leader.journal.term());
         let is_wanted = !kept.is_empty();
+        // Its job would discard it as spent, before it has handed in.
+        farm.job_of(cluster).into_iter().for_each(|open| open.replicas.retain(|replica| replica.cluster != cluster));
         kept.into_iter().chain(forgotten).for_each(|write| self.leader.journal.write([write]));
         is_wanted
     }

@@ -9,7 +9,7 @@ use crate::{
         batches::verdicts::Verdicts,
         late_writes::Deleted,
         leader::Leader,
-        state::{Batch, ENDED_FOLDER, Farm, ended_key, ending_key, owner_key, unknown_cluster},
+        state::{Batch, ENDED_FOLDER, Farm, Life, ended_key, ending_key, kept_key, owner_key, unknown_cluster},
         teams::ended_team_key,
         uploads,
     },
@@ -68,6 +68,8 @@ impl Leader {
         let in_doubt =
             farm.clusters.get(&id).filter(|it| it.inherited || it.life.is_closing() && !it.storing.is_empty());
         writes.extend(in_doubt.and_then(|it| it.batch()).map(|batch| Write::put(void_key(batch, id), &())));
+        let wanted = farm.clusters.get(&id).filter(|it| it.life == Life::Wanted);
+        writes.extend(wanted.and_then(|it| it.batch()).map(|batch| Write::Delete(kept_key(batch, id))));
         if farm.ended.remove(&id).is_some() {
             writes.extend([ended_key(id), ending_key(id)].map(Write::Delete));
         }
