@@ -88,6 +88,30 @@ fn a_folder_that_is_mounted_noexec_is_refused_and_gives_no_verdict() {
 }
 
 #[test]
+fn a_disk_without_fallocate_is_refused_at_once() {
+    let scratch = Scratch::new();
+    scratch.write("episode.toml", "[[member]]\nname = 'm'\ncommand = ['true']\nverdict = true");
+    let run = format!("mount -t ramfs none tmp && TMPDIR=$PWD/tmp \"{BINARY}\" run episode.toml");
+    let printed =
+        scratch.shell(&format!("mkdir tmp; env -u LOCKSTEP_SERVER unshare -rm sh -c '{run}' 2>&1 || echo $?"));
+    assert!(printed.contains("has no `fallocate`; choose another folder") && printed.ends_with("\n3\n"), "{printed}");
+}
+
+/// An ordinary user becomes such a root in a user namespace.
+#[test]
+fn a_root_with_dockers_capabilities_runs_an_episode_that_reads_its_private_files() {
+    let scratch = Scratch::new();
+    let member = "[[member]]\nname = 'm'\ncommand = ['cat', '/key']\nfiles = { '/key' = 'key' }\nverdict = true";
+    scratch.write("episode.toml", member).write("key", "private");
+    let kept =
+        "chown dac_override fowner fsetid kill setgid setuid setpcap net_bind_service net_raw sys_chroot mknod setfcap";
+    let as_root = if rustix::process::geteuid().is_root() { "" } else { "unshare -r" };
+    let limited = format!("{as_root} setpriv --bounding-set -all,+{}", kept.replace(' ', ",+"));
+    scratch.shell(&format!("chmod 600 key; env -u LOCKSTEP_SERVER {limited} \"{BINARY}\" run episode.toml"));
+    assert_eq!(scratch.stdout("episode", "m"), "private");
+}
+
+#[test]
 fn doctor_names_a_folder_that_is_mounted_noexec() {
     let run = format!("mount -t tmpfs -o noexec none tmp && TMPDIR=$PWD/tmp \"{BINARY}\" doctor");
     let printed = Scratch::new().shell(&format!("mkdir tmp; ! unshare -rm sh -c '{run}'"));

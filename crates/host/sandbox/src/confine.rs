@@ -9,22 +9,29 @@ use rustix::{
 use std::{
     fs, io,
     os::fd::{BorrowedFd, RawFd},
+    sync::LazyLock,
 };
 
 /// The most host processes in a cluster and all its forks together, on one host.
 pub const MAX_GROUP_PROCESSES: u64 = 8192;
-/// The user and group of guests whose agent is root. Root is exempt from the process limit, and owns secrets.
+/// The user and group of guests whose agent [is privileged](is_privileged). Root is exempt from the process limit, and owns secrets.
 pub const NOBODY: u32 = 65_534;
 /// A guest's descriptors stay below this. The kernel is executed from this very number, so no guest can exec again.
 pub const DESCRIPTOR_LIMIT: RawFd = 256;
 /// No guest starts under a lower limit on open files: its nine descriptors and its kernel are first moved above that number.
 pub const LEAST_OPEN_FILES: u64 = DESCRIPTOR_LIMIT as u64 + 1 + 9 + 1;
 
-/// The root of a container that maps one ordinary user is that user, and has no other to become.
-pub fn is_root() -> bool {
-    let map = fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
-    let is_one_user = matches!(map.split_whitespace().collect::<Vec<_>>()[..], [_, outside, "1"] if outside != "0");
-    process::geteuid().is_root() && !is_one_user
+/// Whether the agent can make namespaces by its own right, and have guests be another user. The root of a container has
+/// no such capabilities, or no other user to become, and then goes the way of an ordinary user.
+pub fn is_privileged() -> bool {
+    const NEEDED: CapabilitySet = CapabilitySet::SYS_ADMIN.union(CapabilitySet::SETUID).union(CapabilitySet::SETGID);
+    static IS_PRIVILEGED: LazyLock<bool> = LazyLock::new(|| {
+        let map = fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
+        let is_one_user = matches!(map.split_whitespace().collect::<Vec<_>>()[..], [_, outside, "1"] if outside != "0");
+        let is_capable = thread::capabilities(None).is_ok_and(|sets| sets.effective.contains(NEEDED));
+        process::geteuid().is_root() && is_capable && !is_one_user
+    });
+    *IS_PRIVILEGED
 }
 
 /// Enters a mount namespace and an empty network namespace.

@@ -18,7 +18,7 @@ use std::{
 /// Serves the agent, whose socket is standard input, until it goes away.
 pub fn run() -> io::Result<()> {
     let agent = rustix::stdio::stdin();
-    let as_root = confine::is_root();
+    let as_root = confine::is_privileged();
     let _ = rustix::thread::set_name(c"lockstep-warden");
     let mut trees = confine::warden(as_root).and_then(|()| Trees::new(as_root).doing("mounting the base system"));
     let filter = filter::allowlist().map_err(io::Error::other)?;

@@ -1,6 +1,9 @@
 //! The agent's data folder. It may be any folder, so nothing in it is deleted unless it is marked as the agent's.
 
-use rustix::fs::{StatVfsMountFlags, statvfs};
+use rustix::{
+    fs::{FallocateFlags, StatVfsMountFlags, fallocate, statvfs},
+    io::Errno,
+};
 use std::{
     fs::{self, File},
     io,
@@ -54,6 +57,10 @@ impl DataFolder {
         }
         let marker = work.join(MARKER);
         File::create(&marker)?.sync_all()?;
+        // The warp log reserves its room with this. A disk that is only full may get better.
+        if let Err(Errno::OPNOTSUPP | Errno::NOSYS) = fallocate(&lock, FallocateFlags::KEEP_SIZE, 0, 1) {
+            return Err(refusal("its file system has no `fallocate`"));
+        }
         // A set-id mode is one that needs an extended attribute.
         lockstep_modes::set(&marker, 0o4644).map_err(|_| refusal("its file system has no extended attributes"))?;
         Ok(Self { work, _lock: lock })
