@@ -5,7 +5,6 @@ use lockstep_episode::limits::MAX_DURATION_NS;
 use lockstep_stamps::Seal;
 use oci_spec::image::{
     ANNOTATION_REF_NAME, Arch, Config, Descriptor, ImageConfiguration, ImageIndex, ImageManifest, MediaType, Os,
-    Platform,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use sha2::{Digest, Sha256};
@@ -85,7 +84,7 @@ pub fn unpack(contents: &Tree, root: &Path) -> io::Result<(Settings, Seal)> {
     let mut image = Tree::new(root);
     let parts = parts(contents)?;
     let config: ImageConfiguration = json(contents, &parts.config)?;
-    if (config.os(), config.architecture()) != (&Os::Linux, &Arch::Amd64) {
+    if !is_ours(config.os(), config.architecture()) {
         return Err(invalid(format!("it is for {}/{}, not linux/amd64", config.os(), config.architecture())));
     }
     let digests = config.rootfs().diff_ids();
@@ -119,13 +118,24 @@ fn lay_checked(image: &mut Tree, contents: &Tree, path: &str, digest: &str) -> i
 }
 
 fn parts(contents: &Tree) -> io::Result<Parts> {
-    if contents.find("manifest.json".as_ref()).is_ok() {
+    let [has_list, has_index] = ["manifest.json", "index.json"].map(|path| contents.find(path.as_ref()).is_ok());
+    if has_list {
         let images: Vec<Parts> = json(contents, "manifest.json")?;
-        return images.try_into().map(|[image]: [Parts; 1]| image).map_err(|all| not_one_image(all.len()));
+        let [image]: [Parts; 1] = images.try_into().map_err(|all: Vec<_>| not_one_image(all.len()))?;
+        // The list has only the platform of the machine that saved it. If the index has no other, its refusal says the most.
+        return Ok(if has_index && image.is_foreign(contents) {
+            indexed_parts(contents).unwrap_or(image)
+        } else {
+            image
+        });
     }
-    if contents.find("index.json".as_ref()).is_err() {
+    if !has_index {
         return Err(invalid("it has no index.json or manifest.json; make one with `docker save`".to_owned()));
     }
+    indexed_parts(contents)
+}
+
+fn indexed_parts(contents: &Tree) -> io::Result<Parts> {
     let top: ImageIndex = json(contents, "index.json")?;
     // The top index may list separate images, each under its tag. The spec's rule of the first match is for platforms.
     let is_tagged =
@@ -156,6 +166,11 @@ pub fn all_parts(contents: &dyn Contents) -> io::Result<Vec<Parts>> {
 }
 
 impl Parts {
+    /// Whether it is known to be for another platform.
+    pub fn is_foreign(&self, contents: &dyn Contents) -> bool {
+        json(contents, &self.config).is_ok_and(|it: ImageConfiguration| !is_ours(it.os(), it.architecture()))
+    }
+
     fn named(mut self, names: impl IntoIterator<Item = String>) -> Self {
         self.repo_tags.get_or_insert_default().extend(names);
         self
@@ -193,12 +208,17 @@ fn is_index(entry: &Descriptor) -> Option<bool> {
     }
 }
 
+fn is_ours(os: &Os, architecture: &Arch) -> bool {
+    (os, architecture) == (&Os::Linux, &Arch::Amd64)
+}
+
 /// The entries that may lead to an image for linux/amd64, in order. Those that ask for a later processor come last.
 pub fn runnable(entries: &[Descriptor]) -> Vec<&Descriptor> {
     let runs_here = |entry: &&Descriptor| {
         let is_image = entry.artifact_type().as_ref().is_none_or(|kind| *kind == MediaType::ImageConfig);
-        let is_ours = |on: &Platform| (on.os(), on.architecture()) == (&Os::Linux, &Arch::Amd64);
-        is_index(entry).is_some() && is_image && entry.platform().as_ref().is_none_or(is_ours)
+        is_index(entry).is_some()
+            && is_image
+            && entry.platform().as_ref().is_none_or(|on| is_ours(on.os(), on.architecture()))
     };
     let mut entries: Vec<_> = entries.iter().filter(runs_here).collect();
     entries.sort_by_key(|entry| entry.platform().as_ref().and_then(|on| on.variant().clone()).filter(|it| it != "v1"));

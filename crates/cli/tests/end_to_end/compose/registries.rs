@@ -105,3 +105,21 @@ fn podmans_logins_are_found_in_each_of_its_files_and_by_namespace() {
         registry.run().exits(code);
     }
 }
+
+#[test]
+fn a_pinned_image_that_is_cached_needs_no_registry() {
+    let (limit, is_limited) = std::sync::mpsc::channel();
+    let mut refusal = None;
+    let Registry { scratch, address } = Registry::new(move |_| {
+        refusal = refusal.or(is_limited.try_recv().ok());
+        refusal
+    });
+    let pin = format!("sha256:{:.64}", scratch.shell("sha256sum tag; cp tag sha256:$(sha256sum tag | cut -c-64)"));
+    let run =
+        |name: &str| scratch.run(&format!("[[member]]\nname = 'm'\nimage = '{address}/{name}'\nverdict = true"), &[]);
+    run(&format!("app@{pin}")).exits(0);
+    limit.send(404).unwrap();
+    run(&format!("app@{pin}")).exits(0);
+    assert!(scratch.stdout("episode", "m") == "v1\n" && scratch.read("out/episode/episode.json").contains(&pin));
+    run("app:tag").exits(2);
+}

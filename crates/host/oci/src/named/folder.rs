@@ -142,6 +142,9 @@ pub(super) fn find(images: &[Image], typed: &str, wanted: &Reference, cache: &Ca
         let copy = format!("skopeo copy --all --preserve-digests docker://{} oci:DIR/NAME", untagged(wanted));
         return Err(invalid(format!("the one in {} {what}\n help: {help}, or run `{copy}`", image.path.display())));
     }
+    if !found.iter().all(|image| image.is_foreign()) {
+        found.retain(|image| !image.is_foreign());
+    }
     found.dedup_by_key(|image| image.key());
     match found[..] {
         [one, other, ..] => Err(invalid(format!(
@@ -181,6 +184,10 @@ impl Image {
     /// Only the user can know the digest of one that has kept none.
     fn is_said_to_be(&self, digest: &str) -> bool {
         self.digests().next().is_none() && self.stem.contains(hex_of(digest))
+    }
+
+    fn is_foreign(&self) -> bool {
+        self.packed.as_ref().is_some_and(|(contents, parts)| parts.is_foreign(&**contents))
     }
 
     fn id(&self) -> Option<String> {

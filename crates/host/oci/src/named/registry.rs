@@ -21,6 +21,13 @@ const PATIENCE: Option<Duration> = Some(Duration::from_secs(30));
 const PAUSES_MS: [u64; 4] = [250, 1000, 2000, 4000];
 
 pub(super) async fn pull(reference: &Reference, cache: &Cache, note_pull: impl Fn()) -> io::Result<Found> {
+    // A digest names the contents, so no registry can say anything new of it.
+    if let Some(pin) = reference.digest()
+        && let path = cache.place(pin)?
+        && path.exists()
+    {
+        return Ok(Found { path, digest: Some(pin.to_owned()) });
+    }
     // Each is tried twice, since the library reports trouble in getting a token as a refusal.
     let logins = logins(reference);
     let (mut login, mut pauses) = (0, PAUSES_MS.into_iter());
@@ -91,6 +98,7 @@ async fn try_pull(
         Err(PullError::RequestError(_)) if is_local => ask(ClientProtocol::Http).await?,
         asked => asked?,
     };
+    let digest = reference.digest().map_or(digest, str::to_owned);
     let path = cache.place(&digest)?;
     if !path.exists() {
         note_pull();
@@ -105,5 +113,5 @@ async fn try_pull(
         }
         cache.assemble(&path, config.as_bytes(), layers)?;
     }
-    Ok(Found { path, digest: Some(reference.digest().map_or(digest, str::to_owned)) })
+    Ok(Found { path, digest: Some(digest) })
 }
