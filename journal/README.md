@@ -174,6 +174,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [A long wait asks after its own request](requests-in-hand.md)
 - [One table of Compose's keys, checked against Compose](compose-keys.md)
 - [Mounts as Docker makes them](compose-mounts.md)
+- [Compose declares what it used to guess](compose-declarations.md)
 
 ## Checks and old figures
 

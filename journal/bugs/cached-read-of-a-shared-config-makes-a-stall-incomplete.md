@@ -7,3 +7,4 @@
 - **Test:** `a_shared_file_that_a_cache_would_have_evades_no_fault`.
 - **Cost:** A table lookup for each such read. Not measured.
 - **Not covered:** A writable mount or a mapping still owes the fault. A program that drops its cache, and reads again through a read-only mount, does not.
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **What failed, or was rejected.** Nothing.
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

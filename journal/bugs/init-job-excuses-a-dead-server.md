@@ -7,3 +7,4 @@
 - **Test:** `a_job_excuses_a_servers_early_end_only_if_it_may_have_asked_for_that`.
 - **Cost:** Until a service has heard from another member, each of its receives looks up the sender. Not measured. A job that has `ports`, talks to nobody and ends early needs `verdict = true`.
 - **What failed, or was rejected:** The order of the exits alone shows nothing: an init job may outlast the server that died.
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

@@ -8,3 +8,4 @@
 - **Cost:** Episodes have a new field, `linked_subpath`, and each start looks up two more paths for such a mount. Once the link has been turned, [the rule on mappings](shared-subpath-through-a-link-mounts-the-link.md) holds for the volume.
 - **What failed, or was rejected:** To go by the written path always would bring that rule on projects that never turn the link, and hide test templates behind it. It was not built.
 - **Not covered:** [A link that is absolute at first, or leaves the folder](far-link-that-a-job-turns-is-mounted-old.md).
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

@@ -5,3 +5,4 @@
 - **Cause:** Only a fault's signal kept a command from being [a job](server-that-exits-at-once-passes.md).
 - **Fix:** So does one that process 1 passes on.
 - **Test:** `a_server_that_its_health_check_ends_is_no_job`.
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

@@ -8,3 +8,4 @@
 - **Cost:** Each change to a shared volume adds its inode to a table. Not measured.
 - **What failed, or was rejected:** To delete what the member wrote would take the backup from a test that restores it, which 9b1f49ad promised to keep.
 - **Not covered:** Such a restore looks just like a database that kept its rows, so it still needs `optional = true`. So does a logger that asks for its old file's status.
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

@@ -8,3 +8,4 @@
 - **Cost:** A verdict that comes between those two calls is `incomplete`.
 - **What failed, or was rejected:** To owe every `EEXIST` would take the pass from `mkdir -p /shared/logs`. To let the `mkdir` succeed would give a test that restores a backup a wrong answer. Neither was built.
 - **Not covered:** A program that goes by `EEXIST` and then does just what `mkdir -p` does makes the same calls, and passes.
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

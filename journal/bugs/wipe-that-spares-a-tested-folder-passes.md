@@ -7,3 +7,4 @@
 - **Test:** Two more cases of `a_wipe_is_owed_only_if_its_member_finds_again_what_it_had_shared`.
 - **Cost:** Go's `MkdirAll` looks first, so its folder of logs needs `optional = true`.
 - **Not covered:** A program that goes by the size of a file which it opened only to append to.
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

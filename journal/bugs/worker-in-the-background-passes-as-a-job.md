@@ -6,3 +6,4 @@
 - **Fix:** That part of the rule is undone.
 - **Test:** `a_job_may_leave_a_helper_behind_but_no_server`.
 - **Cost:** Such a job needs `verdict = true`, or must end its helper.
+- **Replaced:** That fix and its test are in 0ff946fc. [A rule with no guess](../compose-declarations.md) has taken their place, and the test keeps its cases under a new name.

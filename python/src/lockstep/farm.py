@@ -6,7 +6,7 @@ import os
 import shutil
 import tarfile
 import tempfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from types import EllipsisType
@@ -104,10 +104,15 @@ class Farm:
         images: str | os.PathLike[str] | None = None,
         batch: str | None = None,
         labels: Mapping[str, str] | None = None,
+        verdict: Sequence[str] = (),
     ) -> dict[Path, Report]:
-        """Runs episode files, or folders of them, as one batch. It gives each report by its folder in ``out``."""
+        """Runs episode files, or folders of them, as one batch. It gives each report by its folder in ``out``.
+
+        ``verdict`` names the Compose services whose exits are the test.
+        """
         flags = _flags(vars, out=out, repeat=repeat, keep_passes=keep_passes, seed=seed, batch=batch, images=images)
         flags += [f"--label={name}={value}" for name, value in (labels or {}).items()]
+        flags += [f"--verdict={name}" for name in ([verdict] if isinstance(verdict, str) else verdict)]
         flags += _flags(None, priority=priority, fail_fast=fail_fast, supersede=supersede)
         flags += ["--cancel-on-disconnect"] * cancel_on_disconnect
         return self._reports("run", *flags, "--", *[os.fspath(episode) for episode in episodes])

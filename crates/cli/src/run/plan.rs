@@ -32,6 +32,9 @@ pub struct Overrides {
     /// How long test templates run, or Compose services that have none, once set-up is complete
     #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
     duration: Option<u64>,
+    /// This Compose service gives the verdict: the run passes when it exits with 0. May be repeated
+    #[arg(long, value_name = "SERVICE")]
+    verdict: Vec<String>,
     /// Lay this over the Compose file, in place of its usual override file. May be repeated
     #[arg(long = "override", value_name = "FILE")]
     override_files: Vec<PathBuf>,
@@ -112,8 +115,10 @@ impl Overrides {
         let (profiles, env_files) = (self.profile.clone(), self.env_file.clone());
         let project =
             ComposeProject { files: self.override_files.clone(), profiles, env_files, variables: variables.collect() };
-        let mut loader =
-            Loader::new(programs, &self.set).with_duration(self.duration).with_compose(lockstep_compose::read, project);
+        let mut loader = Loader::new(programs, &self.set)
+            .with_duration(self.duration)
+            .with_verdicts(&self.verdict)
+            .with_compose(lockstep_compose::read, project);
         move |Input { path, prefix }| {
             let episode = loader.load(path).map_err(|error| match is_saved_cluster(path) {
                 true => Failure::bad_path(path)("it is a saved cluster\n help: give it to `lockstep start`"),

@@ -8,10 +8,11 @@ use lockstep_episode::{Episode, Member, Mount, Restart};
 pub fn describe(episode: &Episode, member: &Member) -> Option<String> {
     let service = member.service.as_ref()?;
     let words = |words: &[String]| words.iter().map(|it| shell_word(it)).join(" ").replace('\n', "\n        ");
-    let mount = |Mount { path, volume, read_only, .. }: &Mount| {
+    let mount = |Mount { path, volume, read_only, spared, .. }: &Mount| {
         let kind =
             volume.as_ref().map_or("tmpfs", |it| if episode.sharers(it).is_empty() { "its own" } else { "shared" });
-        format!("{path} ({kind}{})", if *read_only { ", read-only" } else { "" })
+        let words = [kind].into_iter().chain(read_only.then_some("read-only")).chain(spared.then_some("spared"));
+        format!("{path} ({})", words.format(", "))
     };
     let restart = match service.restart {
         Restart::No => String::new(),

@@ -3,14 +3,9 @@
 use crate::{Result, node::Node};
 use lockstep_episode::{GuestFile, Member, Mount, Source, VOLUMES_FOLDER};
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    os::unix::fs::MetadataExt,
+    collections::BTreeSet,
     path::{Component, Path, PathBuf},
 };
-use walkdir::WalkDir;
-
-/// How many paths in one mounted folder can have other owners than their folders. The outermost count.
-const MAX_OWNERS: usize = 256;
 
 #[derive(Default)]
 pub struct Binds(Vec<Bind>);
@@ -51,26 +46,27 @@ impl Binds {
 
     /// Makes a volume of each outermost path, so that members that mount parts of one folder see each other's changes.
     pub fn attach(self, members: &mut [Member]) {
-        let (paths, mut known_owners) =
-            (BTreeSet::from_iter(self.0.iter().map(|bind| bind.path.clone())), BTreeMap::new());
-        for Bind { member: name, written, path, may_lack, mount } in self.0 {
-            let (nth, outer) = paths.iter().enumerate().find(|(_, it)| path.starts_with(it)).expect("it is among them");
+        let paths = BTreeSet::from_iter(self.0.iter().map(|bind| bind.path.clone()));
+        let volume_of = |path: &Path| {
+            let (nth, outer) = paths.iter().enumerate().find(|(_, outer)| path.starts_with(outer))?;
             // A volume is a folder, and the path may be a file's.
-            let (volume, above) = (format!("+{nth}"), outer.parent().unwrap_or(outer));
-            let subpath = |path: &Path| path.strip_prefix(above).unwrap_or(path).display().to_string();
-            let in_guest = |path: &Path| format!("{VOLUMES_FOLDER}/{volume}/{}", subpath(path));
+            let subpath = path.strip_prefix(outer.parent()?).ok()?;
+            Some((format!("+{nth}"), subpath.display().to_string(), outer))
+        };
+        let name_of = |path: &Path| volume_of(path).map(|(volume, subpath, _)| format!("{volume}/{subpath}"));
+        for Bind { member: name, written, path, may_lack, mount } in self.0 {
+            let (volume, subpath, outer) = volume_of(&path).expect("it is among them");
             let member = members.iter_mut().find(|member| member.name == name).expect("it has asked");
-            let file =
-                outer.exists().then(|| GuestFile { path: in_guest(outer), source: Source::Local(outer.clone()) });
+            let file = name_of(outer).filter(|_| outer.exists());
+            let file = file
+                .map(|it| GuestFile { path: format!("{VOLUMES_FOLDER}/{it}"), source: Source::Local(outer.clone()) });
             member.files.extend(file.filter(|file| !member.files.contains(file)));
-            let (service, owners) =
-                (member.service.get_or_insert_default(), known_owners.entry(nth).or_insert_with(|| owners(outer)));
-            service.owners.extend(owners.iter().map(|(path, owners)| (in_guest(path), *owners)));
-            let way = way_within(outer, &written);
-            service.mounts.push(Mount {
-                subpath: subpath(&path),
-                remakes_subpath: may_lack && path != *outer && way.is_some(),
-                linked_subpath: way.filter(|way| *way != path).map(|way| subpath(&way)),
+            let mut links = BTreeSet::new();
+            follow(PathBuf::new(), &written, &mut links);
+            member.service.get_or_insert_default().mounts.push(Mount {
+                subpath,
+                remakes_subpath: may_lack && path != *outer && !written.is_symlink(),
+                links: links.iter().filter_map(|link| name_of(link)).collect(),
                 volume: Some(volume),
                 ..mount
             });
@@ -81,24 +77,16 @@ impl Binds {
     }
 }
 
-/// A path with the links that it has in `top`, and no others, if a copy of `top` is enough to follow them.
-fn way_within(top: &Path, written: &Path) -> Option<PathBuf> {
-    let entries = written.ancestors().filter_map(|above| Some((above.canonicalize().ok()?, above)));
-    let (entry, above) = entries.filter(|(entry, _)| entry.starts_with(top)).last()?;
-    let rest = written.strip_prefix(above).ok()?;
-    follow_within(top, entry.clone(), rest).map(|_| PathBuf::from_iter(entry.iter().chain(rest)))
-}
-
-/// Gives nothing if a link is absolute, or leads out of `top`.
-fn follow_within(top: &Path, folder: PathBuf, path: &Path) -> Option<PathBuf> {
-    path.components().try_fold(folder, |folder, step| match step {
-        Component::CurDir => Some(folder),
-        Component::ParentDir => folder.parent().filter(|above| above.starts_with(top)).map(Path::to_owned),
-        Component::Normal(name) => match folder.join(name).read_link() {
-            Ok(target) => follow_within(top, folder, &target),
-            Err(_) => Some(folder.join(name)),
-        },
-        Component::RootDir | Component::Prefix(_) => None,
+/// Says where a path leads from a folder, and collects the links on the way. They must not form a circle.
+fn follow(folder: PathBuf, path: &Path, links: &mut BTreeSet<PathBuf>) -> PathBuf {
+    path.components().fold(folder, |folder, step| match (step, folder.join(step).read_link()) {
+        (Component::CurDir, _) => folder,
+        (Component::ParentDir, _) => folder.parent().unwrap_or(&folder).to_owned(),
+        (_, Ok(target)) => {
+            links.insert(folder.join(step));
+            follow(folder, &target, links)
+        }
+        (_, Err(_)) => folder.join(step),
     })
 }
 
@@ -107,20 +95,4 @@ fn is_hosts_own(path: &Path) -> bool {
         || path.parent().is_none()
         || path.ends_with("docker.sock")
         || path.metadata().is_ok_and(|found| !found.is_file() && !found.is_dir())
-}
-
-/// What has another user or group than its folder, the outermost first. The top is compared with root.
-fn owners(top: &Path) -> Vec<(PathBuf, [u32; 2])> {
-    let (mut found, mut above) = (Vec::new(), vec![[0, 0]]);
-    // The upload reports what cannot be read.
-    for (metadata, entry) in WalkDir::new(top).into_iter().flatten().filter_map(|it| Some((it.metadata().ok()?, it))) {
-        let own = [metadata.uid(), metadata.gid()];
-        above.truncate(entry.depth() + 1);
-        if above.last() != Some(&own) {
-            found.push((entry.depth(), entry.into_path(), own));
-        }
-        above.push(own);
-    }
-    found.sort();
-    found.into_iter().take(MAX_OWNERS).map(|(_, path, owners)| (path, owners)).collect()
 }

@@ -81,7 +81,7 @@ impl Project {
             unset_env,
             groups: keys.or_default("group_add", Node::strings)?,
             limits: keys.or_default("ulimits", Node::map)?.iter().map(limit).collect::<Result<_>>()?,
-            has_ports: ["ports", "expose"].map(|key| keys.take(key)).iter().flatten().any(|it| !it.items().is_empty()),
+            has_ports: false,
             stdin_open: keys.or_default("stdin_open", Node::flag)? | keys.or_default("tty", Node::flag)?,
             read_only: keys.or_default("read_only", Node::flag)?,
             sysctls: docker_sysctls().chain(keys.or_default("sysctls", sysctls)?).collect(),
@@ -94,7 +94,7 @@ impl Project {
         }));
         keys.allow("platform", &["linux/amd64", "linux/x86_64", "amd64", "linux"])?;
         // These have said which members there are.
-        keys.ignore(&["profiles", "scale"]);
+        keys.ignore(&["profiles", "scale", "ports", "expose"]);
         keys.finish().map(|()| member)
     }
 

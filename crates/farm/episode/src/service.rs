@@ -67,7 +67,7 @@ pub struct Service {
     pub post_start: Vec<Hook>,
     /// No such fault is drawn for it.
     pub spared: BTreeSet<FaultClass>,
-    /// It publishes or exposes a port, so it is a server, whose exit is no test.
+    /// Only format 4 set it, for a service that published or exposed a port.
     pub has_ports: bool,
 }
 
@@ -139,7 +139,9 @@ pub struct Mount {
     pub volume: Option<String>,
     /// The file or folder of the volume that is mounted, if that is not all of it.
     pub subpath: String,
-    /// Another way to `subpath`, through links in the volume. It counts instead once it leads elsewhere.
+    /// The links that were followed to find it and that lie in volumes, each as `VOLUME/SUBPATH`. None may change before a start.
+    pub links: Vec<String>,
+    /// Format 4's way to `subpath` through links. An upgrade moves it to `links`.
     pub linked_subpath: Option<String>,
     /// A start makes a folder at `subpath` if a program has removed what was there. On a shared volume it always does.
     pub remakes_subpath: bool,
@@ -148,6 +150,8 @@ pub struct Mount {
     pub read_only: bool,
     /// An empty volume first gets what the image has at `path`.
     pub copies_image: bool,
+    /// The service's faults need not act on it, though it is shared.
+    pub spared: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
@@ -160,13 +164,6 @@ pub struct Hook {
     pub env: BTreeMap<String, String>,
     /// It has the capabilities that its service drops.
     pub is_privileged: bool,
-}
-
-impl Mount {
-    /// Each path in its volume that it may come to show.
-    pub fn subpaths(&self) -> impl Iterator<Item = &String> {
-        [&self.subpath].into_iter().chain(&self.linked_subpath)
-    }
 }
 
 /// The kinds of fault that a service can be spared.
@@ -362,13 +359,11 @@ impl Service {
         for ns in [interval_ns, timeout_ns, start_period_ns, start_interval_ns] {
             check_duration("healthcheck", ns)?;
         }
-        for mount @ Mount { path, volume, .. } in &self.mounts {
+        for Mount { path, volume, subpath, .. } in &self.mounts {
             check_path("volumes", path)?;
             if let Some(volume) = volume {
                 require!(!volume.contains('/'), "service", "{volume:?} cannot name a volume", "leave out `/`");
-                for subpath in mount.subpaths() {
-                    check_path("volumes", format!("/{volume}/{subpath}").trim_end_matches('/'))?;
-                }
+                check_path("volumes", format!("/{volume}/{subpath}").trim_end_matches('/'))?;
             }
         }
         Ok(())

@@ -69,6 +69,7 @@ impl Episode {
         }
         if (2..FORMAT_VERSION).contains(&version) {
             self.forget_default_graces();
+            self.upgrade_from_version_4();
             (self.version, self.upgraded_from) = (FORMAT_VERSION, self.upgraded_from.or(Some(version)));
         }
     }
@@ -102,7 +103,7 @@ impl Episode {
             service.networks.iter_mut().for_each(|attachment| attachment.names.sort());
             service.post_start.iter_mut().for_each(|hook| hook.is_privileged = false);
             for mount in &mut service.mounts {
-                (mount.linked_subpath, mount.remakes_subpath) = (None, false);
+                (mount.links, mount.remakes_subpath) = Default::default();
                 let is_kept = |option: &&str| !["exec", "suid", "dev"].contains(&option.trim_start_matches("no"));
                 mount.options = Vec::from_iter(mount.options.split(',').filter(is_kept)).join(",");
             }
@@ -125,6 +126,14 @@ impl Episode {
             if let Action::Shutdown(shutdown) = &mut fault.action {
                 shutdown.grace_ns.take_if(|grace_ns| *grace_ns == MACHINE_GRACE_NS);
             }
+        }
+    }
+
+    /// Version 4 had the path of a mount as it was written, which begins with its first link.
+    fn upgrade_from_version_4(&mut self) {
+        for mount in self.members.iter_mut().flat_map(|member| &mut member.service).flat_map(|it| &mut it.mounts) {
+            let way = mount.volume.as_ref().zip(mount.linked_subpath.take());
+            mount.links.extend(way.map(|(volume, way)| format!("{volume}/{way}")));
         }
     }
 

@@ -17,6 +17,8 @@ pub struct Service {
     pub mounts: Vec<Mount>,
     /// The user and group of its `files` at or under each path. Outer ones come first.
     pub owners: Vec<(String, [u32; 2])>,
+    /// The links of its volumes through which some service's mounts were found, as paths in a [`Mount::folder`].
+    pub followed_links: Vec<String>,
     pub read_only: bool,
     /// Further lines for its `/etc/resolv.conf`.
     pub resolver: String,
@@ -58,12 +60,12 @@ pub struct Mount {
     /// What other members mount of a shared one, as absolute paths in it.
     pub others_parts: Vec<String>,
     pub subpath: String,
-    /// Another way to it, through links, which counts instead once it leads elsewhere.
-    pub linked_subpath: Option<String>,
     pub remakes_subpath: bool,
     pub options: String,
     pub read_only: bool,
     pub copies_image: bool,
+    /// The member's faults need not act on it, though it is shared.
+    pub is_spared: bool,
 }
 
 /// A member's part in a volume that it shares.
@@ -125,12 +127,8 @@ pub enum News {
         id: u32,
         code: Option<i32>,
     },
-    /// Its command is ending before its health checks have decided, with a server left behind, or after a fault's signal.
-    NoJob,
-    /// Its command is ending, and another member has been in touch with it, perhaps to ask for that.
-    Reached,
-    /// A program has found what the member had left on a shared volume before a `wipe`. Only its own part hears of it.
-    Unwiped,
+    /// It has removed, replaced or moved one of its [`Service::followed_links`], or a folder above that.
+    LinkChanged(String),
     /// This has begun to hold, or has ended. Only its own part hears of it.
     Doubt(Doubt, bool),
     /// A writer's failure has cut a line after these bytes, on its way from the first end of a connection to the second.
@@ -150,8 +148,6 @@ pub enum Doubt {
     MappedAssertions,
     /// A freeze holds the member's command in its skew, and it has never run.
     Unbegun,
-    /// A program could not make a folder that a `wipe` has spared, and has yet to show that it does not care.
-    Clash,
 }
 
 /// What the names of test commands begin with.

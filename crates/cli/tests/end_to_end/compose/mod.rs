@@ -2,12 +2,14 @@
 
 mod coherence;
 mod crash_loops;
+mod declared;
 mod flags;
 mod ledger;
 mod mounts;
 mod named_images;
 mod registries;
 mod services;
+mod spared;
 mod stops;
 mod templates;
 mod volumes;

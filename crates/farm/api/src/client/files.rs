@@ -7,7 +7,7 @@ use crate::{
     upload::{self, Archive, Piece},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_episode::{Episode, GuestFile, Member, Source};
+use lockstep_episode::{Episode, GuestFile, Member, Source, VOLUMES_FOLDER};
 use reqwest::Method;
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -29,11 +29,12 @@ struct Uploaded {
     /// The digest without times of each piece that was packed here, by that name.
     undated: Vec<(Source, Option<String>)>,
     dropped: Vec<PathBuf>,
+    owners: Vec<(PathBuf, [u32; 2])>,
 }
 
 impl Uploaded {
     fn as_one(source: Source) -> Self {
-        Self { pieces: vec![(String::new(), source)], undated: Vec::new(), dropped: Vec::new() }
+        Self { pieces: vec![(String::new(), source)], undated: Vec::new(), dropped: Vec::new(), owners: Vec::new() }
     }
 }
 
@@ -86,27 +87,38 @@ impl Client {
         };
         let uploaded: Vec<_> = stream::iter(wanted).map(upload).buffer_unordered(SOURCES_AT_ONCE).try_collect().await?;
         let (mut pieces, mut undated, mut lacking) = (HashMap::new(), HashMap::new(), BTreeSet::new());
-        for (wanted, Uploaded { pieces: its_pieces, undated: its_undated, dropped }) in uploaded {
+        for (wanted, Uploaded { pieces: its_pieces, undated: its_undated, dropped, owners }) in uploaded {
             if let Source::Local(path) = &wanted.0 {
                 // Every boot makes its own `/dev`.
                 let is_missed = |below: &&PathBuf| !(images.contains(&wanted.0) && below.starts_with("dev"));
                 lacking.extend(dropped.iter().filter(is_missed).map(|below| path.join(below)));
             }
-            pieces.insert(wanted, its_pieces);
+            pieces.insert(wanted, (its_pieces, owners));
             undated.extend(its_undated);
         }
 
-        let rename = |source: &mut Source| pieces.get(&whole(source)).map(|pieces| source.clone_from(&pieces[0].1));
+        let rename =
+            |source: &mut Source| pieces.get(&whole(source)).map(|(pieces, _)| source.clone_from(&pieces[0].1));
         for episode in episodes {
             episode.follow.as_mut().and_then(|follow| rename(&mut follow.recording));
             for member in &mut episode.members {
                 member.image.as_mut().and_then(rename);
-                let entries_of = |(file, wanted): (&GuestFile, Wanted)| {
-                    let at = |below: &str| PathBuf::from_iter(&Path::new(&file.path).join(below)).display().to_string();
-                    let pieces = pieces[&wanted].iter();
-                    Vec::from_iter(pieces.map(|(below, source)| GuestFile { path: at(below), source: source.clone() }))
-                };
-                member.files = member.files.iter().zip(entries(member)).flat_map(entries_of).collect();
+                let (mut files, mut volumes_owners) = (Vec::new(), Vec::new());
+                for (file, wanted) in member.files.iter().zip(entries(member)) {
+                    let at =
+                        |below: &Path| PathBuf::from_iter(&Path::new(&file.path).join(below)).display().to_string();
+                    let (pieces, owners) = &pieces[&wanted];
+                    files.extend(
+                        pieces.iter().map(|(below, it)| GuestFile { path: at(below.as_ref()), source: it.clone() }),
+                    );
+                    if Path::new(&file.path).starts_with(VOLUMES_FOLDER) {
+                        volumes_owners.extend(owners.iter().map(|(below, owners)| (at(below), *owners)));
+                    }
+                }
+                member.files = files;
+                if let Some(service) = &mut member.service {
+                    service.owners.extend(volumes_owners);
+                }
             }
             // One that was uploaded before keeps its own.
             episode.contents = contents(episode, &undated).or(episode.contents);
@@ -139,8 +151,9 @@ impl Client {
         };
         let pieces = spawn_blocking(cut).await??;
         let dropped = pieces.iter().flat_map(|piece| piece.dropped.clone()).collect();
+        let owners = pieces.iter().flat_map(|piece| piece.owners.clone()).collect();
         let (pieces, undated) = stream::iter(pieces).map(upload).buffered(PIECES_AT_ONCE).try_collect().await?;
-        Ok(Uploaded { pieces, undated, dropped })
+        Ok(Uploaded { pieces, undated, dropped, owners })
     }
 
     /// Gives its digest without times too.

@@ -17,6 +17,8 @@ use std::{
 /// A file or folder of this weight becomes a piece of its own. It is doubled until there are few enough.
 const PIECE_BYTES: u64 = 8 << 20;
 const MAX_PIECES: usize = 64;
+/// How many paths in one folder can have other owners than their folders. The outermost count.
+const MAX_OWNERS: usize = 256;
 /// Making a file costs about as much as writing this much.
 const ENTRY_BYTES: u64 = 8 << 10;
 /// Some file systems keep times to 2 s, so a second change this soon after the first may leave no trace.
@@ -34,6 +36,8 @@ pub struct Piece {
     left_out: HashSet<PathBuf>,
     /// Its sockets and devices, which no archive carries, by their places in the whole.
     pub dropped: Vec<PathBuf>,
+    /// The first piece has those of the whole: each place whose user or group differs from its folder's.
+    pub owners: Vec<(PathBuf, [u32; 2])>,
     pub(super) weight_bytes: u64,
     /// A digest of its inodes, which changes whenever its contents may have, once its stamps [are armed](Self::arm_stamps).
     /// One that has just changed has none.
@@ -84,6 +88,7 @@ impl Piece {
             let tries = std::iter::successors(Some(PIECE_BYTES), |bytes| Some(bytes * 2));
             let tops = tries.map(|bytes| tops(&listed, bytes, may_cut)).find(|tops| tops.len() <= MAX_PIECES);
             let mut pieces = gather(&root, &listed, &tops.expect("a large enough weight leaves one piece"), settled);
+            pieces[0].owners = owners(&listed);
             for piece in &mut pieces {
                 let within = left_out.iter().filter_map(|path| path.strip_prefix(&piece.path).ok());
                 piece.left_out.extend(within.map(|path| Path::new(ROOT).join(path)));
@@ -103,6 +108,21 @@ impl Piece {
         let keep = |name: &Path| !self.left_out.contains(name);
         pack_into(&self.path, keep, file).map_err(cannot_pack(&self.path))
     }
+}
+
+/// What has another user or group than its folder, the outermost first. The top is compared with root.
+fn owners(listed: &[Listed]) -> Vec<(PathBuf, [u32; 2])> {
+    let (mut found, mut above) = (Vec::new(), vec![[0, 0]]);
+    for Listed { below, depth, metadata } in listed {
+        let own = [metadata.uid(), metadata.gid()];
+        above.truncate(depth + 1);
+        if above.last() != Some(&own) {
+            found.push((depth, below, own));
+        }
+        above.push(own);
+    }
+    found.sort();
+    found.into_iter().take(MAX_OWNERS).map(|(_, below, owners)| (below.clone(), owners)).collect()
 }
 
 /// The files and folders that hold some of a file's names and not all. Only within one piece do those stay one file.
@@ -148,8 +168,8 @@ fn gather(root: &Path, listed: &[Listed], tops: &[usize], settled: SystemTime) -
             }
             let (below, path) = (entry.below.to_string_lossy().into_owned(), root.join(&entry.below).iter().collect());
             open.push((pieces.len(), index));
-            let (left_out, dropped, files) = Default::default();
-            let piece = Piece { below, path, left_out, dropped, weight_bytes: 0, fingerprint: None, files };
+            let (left_out, dropped, owners, files) = Default::default();
+            let piece = Piece { below, path, left_out, dropped, owners, weight_bytes: 0, fingerprint: None, files };
             pieces.push((piece, Some(blake3::Hasher::new_derive_key(PACKING))));
         }
         let (own, top) = *open.last().expect("the first entry begins a piece");

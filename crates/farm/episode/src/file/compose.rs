@@ -7,7 +7,7 @@ use super::{
     syntax::{EpisodeFile, ServiceTable},
     values::{Duration, Listed},
 };
-use crate::{Episode, Invalid, Member, limits::DEFAULT_DURATION_NS, suggest};
+use crate::{Episode, Invalid, Member, limits::DEFAULT_DURATION_NS, plain_path, suggest};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, de::Error};
 use std::{
@@ -113,6 +113,35 @@ fn check_sysctls(member: &Member) -> Result<(), Invalid> {
     Ok(())
 }
 
+fn members_of<'a>(name: &str, services: &'a mut [Member]) -> Result<Vec<&'a mut Member>, Invalid> {
+    if services.iter().all(|member| member.table != name) {
+        let help = match services.is_empty() {
+            true => {
+                "name a Compose file with `compose`, or give a [[member]] its own keys, such as `verdict`".to_owned()
+            }
+            false => suggest::choose_from(name, services.iter().map(|member| member.table.as_str())),
+        };
+        return Err(Invalid::new("service", format!("there is no service `{name}`"), help));
+    }
+    Ok(services.iter_mut().filter(|member| member.table == name).collect())
+}
+
+pub fn give_verdicts(names: &[String], services: &mut [Member]) -> Result<(), Invalid> {
+    for name in names {
+        members_of(name, services)?.into_iter().for_each(|member| member.verdict = true);
+    }
+    Ok(())
+}
+
+fn spare(member: &mut Member, path: &str) -> Result<(), Invalid> {
+    let paths = Vec::from_iter(member.mounts().iter().map(|mount| mount.path.as_str()));
+    let help = if paths.is_empty() { "leave it out".to_owned() } else { suggest::choose_from(path, paths) };
+    let unknown = Invalid::new("spared", format!("`{}` has no mount at `{path}`", member.table), help);
+    let mut mounts = member.service.iter_mut().flat_map(|service| &mut service.mounts);
+    mounts.find(|mount| mount.path == plain_path(path)).ok_or(unknown)?.spared = true;
+    Ok(())
+}
+
 /// Lays the file's `[service.NAME]` tables over the services.
 pub fn adjust(file: &EpisodeFile, services: &mut [Member]) -> Result<(), Problem> {
     if file.compose.is_none() && !file.profiles.is_empty() {
@@ -120,12 +149,9 @@ pub fn adjust(file: &EpisodeFile, services: &mut [Member]) -> Result<(), Problem
     }
     services.iter().try_for_each(check_sysctls).map_err(Problem::at_top)?;
     for (name, table) in &file.service {
-        if services.iter().all(|member| member.table != *name) {
-            let help = suggest::choose_from(name, services.iter().map(|member| member.table.as_str()));
-            return Err(Invalid::new("service", format!("there is no service `{name}`"), help)).within(table);
-        }
-        let ServiceTable { verdict, may_crash, cpus, memory, disk, results, follow } = &**table;
-        for member in services.iter_mut().filter(|member| member.table == *name) {
+        let ServiceTable { verdict, may_crash, cpus, memory, disk, results, follow, spared } = &**table;
+        for member in members_of(name, services).within(table)? {
+            spared.iter().try_for_each(|path| spare(member, path)).within(table)?;
             (member.verdict, member.may_crash) = (*verdict, *may_crash);
             (member.results, member.follow) = (results.clone(), follow.clone());
             member.cpus = cpus.unwrap_or(member.cpus);

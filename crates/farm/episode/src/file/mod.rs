@@ -49,12 +49,13 @@ pub struct Loader<'a> {
     measured: HashSet<PathBuf>,
     compose: Option<(ComposeReader, ComposeProject)>,
     duration_ns: Option<u64>,
+    verdicts: &'a [String],
 }
 
 impl<'a> Loader<'a> {
     /// The names and values in `set` are laid over each file's `[vars]`.
     pub fn new(programs: Programs, set: &'a [(String, String)]) -> Self {
-        Self { programs, set, measured: HashSet::new(), compose: None, duration_ns: None }
+        Self { programs, set, measured: HashSet::new(), compose: None, duration_ns: None, verdicts: &[] }
     }
 
     /// Lets it take Compose files, and episode files that name some. What those say is added to `given`.
@@ -65,6 +66,11 @@ impl<'a> Loader<'a> {
     /// Stands for each file's `duration`, from which defaults follow.
     pub fn with_duration(self, duration_ns: Option<u64>) -> Self {
         Self { duration_ns, ..self }
+    }
+
+    /// These Compose services give the verdict, beside any members that a file names.
+    pub fn with_verdicts(self, verdicts: &'a [String]) -> Self {
+        Self { verdicts, ..self }
     }
 
     fn services(&self, file: &EpisodeFile, vars: &Vars, sources: &Sources) -> Result<ComposeServices, FileError> {
@@ -169,13 +175,14 @@ fn resolve(
     sources: &Sources,
     mut services: Vec<Member>,
     path: &Path,
-    Loader { programs, measured, .. }: &mut Loader,
+    Loader { programs, measured, verdicts, .. }: &mut Loader,
     is_typed: bool,
 ) -> Result<Episode, Problem> {
     let path = std::path::absolute(path).map_err(|error| Problem::new(None, error.to_string(), "check the path"))?;
     let folder = path.parent().unwrap_or(&path);
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     compose::adjust(file, &mut services)?;
+    compose::give_verdicts(verdicts, &mut services).map_err(Problem::at_top)?;
     validate::check_member_count(services.len()).map_err(Problem::at_top)?;
     let groups = members::expand(file, vars, services.len() as u16, sources, measured)?;
 

@@ -184,7 +184,7 @@ pub struct MemberTable {
     pub service: Option<Box<Service>>,
 }
 
-/// These keys mean what they do for any member.
+/// But for `spared`, these keys mean what they do for any member.
 #[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ServiceTable {
@@ -195,6 +195,8 @@ pub struct ServiceTable {
     pub disk: Option<Size>,
     pub results: Vec<String>,
     pub follow: Vec<String>,
+    /// The paths of its mounts of shared volumes that its faults need not act on, such as logs and configuration.
+    pub spared: Vec<String>,
 }
 
 /// A time and exactly one action. A table's name stands for all its members.

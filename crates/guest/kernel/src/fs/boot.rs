@@ -9,7 +9,7 @@ use crate::{
         tree::{Attributes, Body, Directory, Inode, Lower, Name, Quota, Regular, durability, now_ns},
     },
 };
-use linux_raw_sys::general::{MS_NOATIME, S_IFDIR, S_IFMT};
+use linux_raw_sys::general::{MS_NOATIME, MS_RDONLY, S_IFDIR, S_IFMT};
 use lockstep_platform::base::Layer;
 
 /// A mount's source, path, type and options.
@@ -75,6 +75,7 @@ pub fn power_on() {
         }
     }
     durability::power_on();
+    super::followed_links::power_on();
     super::volumes::offer_shared(&boot.service.mounts);
 }
 
@@ -124,6 +125,7 @@ pub fn wipe() {
 }
 
 fn mount_disk_alone() {
+    crate::vfs::shared::places::take();
     let disk = Mount::of(&disk::DISK, b"/dev/root", MS_NOATIME, "").expect("there is no option to refuse");
     disk.volume().is_read_only.set(false);
     // As systemd leaves it, and with it all that is mounted inside.
@@ -158,6 +160,7 @@ pub(super) fn make(start: &Path, path: &[u8], mode: u32, links: u32) -> Result<P
         here = find(true).or_else(|error| match find(false).as_ref().map(|entry| &entry.inode().body) {
             _ if error != Errno::ENOENT || is_generated(&here) => Err(error),
             Ok(Body::Symlink(target)) => make(&here, target, mode, links.checked_sub(1).ok_or(error)?),
+            _ if here.inode().volume.is_shared() && machine::is_waiting() => make_private(&here, name, mode),
             _ => {
                 let body = match mode & S_IFMT {
                     S_IFDIR => Body::Directory(Directory::empty()),
@@ -169,6 +172,15 @@ pub(super) fn make(start: &Path, path: &[u8], mode: u32, links: u32) -> Result<P
         })?;
     }
     if here.inode().is_directory() == (mode & S_IFMT == S_IFDIR) { Ok(here) } else { Err(Errno::ENOTDIR) }
+}
+
+/// Makes what only this member sees in a shared folder, until its service starts. No program can keep anything in it.
+fn make_private(folder: &Path, name: &[u8], mode: u32) -> Result<Path> {
+    let memory = Mount::of(&TMPFS, b"tmpfs", MS_NOATIME, "mode=755")?;
+    let inode = make(&memory.root(), name, mode, 0)?.dentry;
+    let place = crate::vfs::shared::places::add(folder, name, inode.inode().clone());
+    let cover = Mount::part(inode, MS_NOATIME | MS_RDONLY);
+    initial_namespace().stack(&cover, place).map(|()| cover.root())
 }
 
 /// Like `mkdir -p`, with `permissions` for the last folder.

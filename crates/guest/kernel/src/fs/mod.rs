@@ -7,6 +7,7 @@ mod cpus;
 pub mod dev;
 mod devpts;
 mod disk;
+pub mod followed_links;
 mod link_settings;
 pub mod lockstep;
 mod mqueue;
@@ -26,7 +27,7 @@ pub use disk::make_disk_read_only;
 pub use proc::machine_files::free_memory_bytes;
 pub use proc::{has_core_pattern, memory_of, place_of_namespace, process_of_folder, reboots_at_panic};
 pub use tmp::open_memory_file;
-pub use volumes::{may_go_stale, missing_volume, mount_volumes, show_volumes};
+pub use volumes::{is_spared, may_go_stale, missing_volume, mount_volumes, show_volumes};
 
 use crate::vfs::FileSystem;
 

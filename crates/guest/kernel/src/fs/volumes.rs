@@ -10,6 +10,7 @@ use crate::{
     prelude::*,
     vfs::{
         self, Credentials, Dentry, Mount, Path, Walk, find_as_kernel,
+        shared::places,
         tree::{Directory, Inode, Lower},
     },
 };
@@ -86,6 +87,16 @@ fn mounted(nth: usize) -> Option<Rc<Mount>> {
     MOUNTED.borrow().get(&nth)?.0.upgrade().filter(|mount| mount.root().is_within(&root()))
 }
 
+/// Whether the innermost of the service's mounts that show an entry are all `spared`.
+pub fn is_spared(entry: &Rc<Dentry>) -> bool {
+    let (boot, mounted) = (machine::boot(), MOUNTED.borrow());
+    let decide = |above: Rc<Dentry>| {
+        let showing = mounted.iter().filter(|(_, (mount, _))| mount.upgrade().is_some_and(|it| it.root.is(&above)));
+        showing.map(|(nth, _)| boot.service.mounts[*nth].is_spared).min()
+    };
+    entry.ancestry().find_map(decide).unwrap_or(false)
+}
+
 /// The path of a volume that has yet to be mounted in, at or above this one.
 pub fn missing_volume(path: &str) -> Option<String> {
     let is_in =
@@ -102,11 +113,14 @@ pub fn missing_volume(path: &str) -> Option<String> {
 
 /// Mounts those that are not there. It waits for the members that it shares volumes with.
 ///
-/// A dependency may yet make a part of a shared volume or point a link elsewhere. So
-/// before the start such a mount is put off, with those in it. It says whether any was. As in Docker, each start mounts
-/// what has a part's name by then, at what has its place's name.
+/// A dependency may yet make a part of a shared volume. So before the start such a mount is put off, with those in it.
+/// It says whether the start has any work left. As in Docker, each start mounts what has a part's name by then, at what
+/// has its place's name.
 pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
     let (boot, mut put_off) = (machine::boot(), Vec::<String>::new());
+    if has_started {
+        places::take().iter().for_each(|place| place.mount.dissolve());
+    }
     for (nth, wanted) in boot.service.mounts.iter().enumerate() {
         let failure = |error| format!("cannot mount {}: {error:?}", wanted.path);
         if let Some(old) = mounted(nth) {
@@ -116,7 +130,7 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
             }
             old.dissolve();
         }
-        let is_unready = |it: service::Sharing| vfs::shared::has_plain_part(it.volume, subpath(wanted)) == Ok(false);
+        let is_unready = |it: service::Sharing| vfs::shared::has_plain_part(it.volume, &wanted.subpath) == Ok(false);
         if put_off.iter().any(|outer| wanted.path.starts_with(outer))
             || !has_started && wanted.shared.is_some_and(is_unready)
         {
@@ -129,7 +143,7 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
     if boot.service.read_only && put_off.is_empty() {
         root().mount.forbid_writes();
     }
-    Ok(!put_off.is_empty())
+    Ok(!put_off.is_empty() || places::exist())
 }
 
 /// Gives a container a new `/dev`, and takes away each tmpfs with what is mounted in it, for [`mount_volumes`] to renew.
@@ -175,7 +189,7 @@ fn is_own(wanted: &service::Mount) -> bool {
 
 /// What is to be mounted, unless that is a tmpfs.
 fn source(wanted: &service::Mount) -> Option<Result<Rc<Dentry>>> {
-    part(wanted, subpath(wanted))
+    part(wanted, &wanted.subpath)
 }
 
 fn part(wanted: &service::Mount, subpath: &str) -> Option<Result<Rc<Dentry>>> {
@@ -184,22 +198,6 @@ fn part(wanted: &service::Mount, subpath: &str) -> Option<Result<Rc<Dentry>>> {
         None => find_stored(&format!("{folder}/{subpath}")),
         Some(sharing) => vfs::shared::open(sharing.volume, subpath),
     })
-}
-
-/// It leads through links only if a program has changed those, since that rules out writable shared mappings.
-fn subpath(wanted: &service::Mount) -> &str {
-    let Some(linked) = &wanted.linked_subpath else { return &wanted.subpath };
-    let Some(Ok(top)) = part(wanted, "") else { return &wanted.subpath };
-    let find = |path: &String| {
-        let (mut walk, top) = vfs::shared::walk_beneath(top.clone());
-        walk.resolve(&top, path.as_bytes(), true).map(|found| found.inode().clone())
-    };
-    match (find(linked), find(&wanted.subpath)) {
-        (Ok(now), Ok(first)) if now.is(&first) => &wanted.subpath,
-        // A shared part that this machine lacked is made only as it is mounted.
-        (Err(_), Err(_)) if !is_own(wanted) => &wanted.subpath,
-        _ => linked,
-    }
 }
 
 /// Docker makes a folder for a path of the host's that is not there.
@@ -218,14 +216,14 @@ fn is_replaced(wanted: &service::Mount, old: &Mount) -> Result<bool> {
     match source(wanted) {
         Some(Ok(new)) => Ok(!new.inode().is(old.root.inode())),
         Some(Err(error)) if !is_own(wanted) => Err(error),
-        _ => Ok(is_to_be_made(wanted) || subpath(wanted) != wanted.subpath),
+        _ => Ok(is_to_be_made(wanted)),
     }
 }
 
 fn mount(wanted: &service::Mount) -> Result<Rc<Mount>> {
     let bits = MS_NOATIME | if wanted.read_only || !machine::is_on() && !is_own(wanted) { MS_RDONLY } else { 0 };
     if let Some(Ok(top)) = is_to_be_made(wanted).then(|| part(wanted, "")).flatten() {
-        make(&root().with(top), subpath(wanted).as_bytes(), S_IFDIR | 0o755, 0)?;
+        make(&root().with(top), wanted.subpath.as_bytes(), S_IFDIR | 0o755, 0)?;
     }
     let mount = source(wanted).map_or_else(|| tmpfs(wanted, bits), |source| Ok(Mount::part(source?, bits)))?;
     let mode = if mount.root.inode().is_directory() { S_IFDIR | 0o755 } else { S_IFREG | 0o644 };

@@ -478,10 +478,6 @@ pub fn is_one(end: &OpenFile) -> bool {
     of(end).is_some()
 }
 
-pub fn is_programs(end: &OpenFile) -> bool {
-    of(end).is_some_and(|pipe| pipe.maker.get() != 0)
-}
-
 pub fn latest_writes(end: &OpenFile) -> Vec<writers::Write> {
     of(end).map(|pipe| pipe.authors.latest()).unwrap_or_default()
 }

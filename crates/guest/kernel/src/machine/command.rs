@@ -1,6 +1,6 @@
 //! The member's command. When it ends, so do the processes that it started, and the machine stays on.
 
-use super::{channel, console, delays, inbox, jobs, outbox, power, requests, service, shutdown, signal_faults};
+use super::{channel, console, delays, inbox, outbox, power, requests, service, shutdown, signal_faults};
 use crate::{
     entropy,
     prelude::*,
@@ -78,9 +78,6 @@ fn launch(run: u64) {
     let (stdin, its_writer) = power::boot().service.stdin_open.then(|| crate::io::pipe::pair(0).into()).unzip();
     signal_faults::forget();
     delays::end(Delay::Launch);
-    if power::boot().service.sends_news {
-        jobs::begin();
-    }
     let on_exit = Box::new(move |code| {
         drop::<Option<Rc<_>>>(its_writer);
         if RUN.get() != run {
@@ -92,7 +89,6 @@ fn launch(run: u64) {
         let asked = [SIGTERM, shutdown::stop_signal().unwrap_or(SIGTERM)].map(|signal| 128 + signal as i32);
         let is_as_asked = shutdown::has_begun() && (code == 0 || asked.contains(&code));
         if !is_as_asked {
-            jobs::end(FIRST_PROCESS.get());
             outbox::send_in_flight(&FromGuest::Exited {
                 code,
                 at_ns: clock::now(),

@@ -11,7 +11,6 @@ mod fault_lines;
 mod inbox;
 mod init;
 mod jitter;
-mod jobs;
 mod outbox;
 mod power;
 mod requests;
@@ -26,7 +25,6 @@ pub use draws::draw;
 pub use fault_lines::FaultLines;
 pub use inbox::is_frozen;
 pub use init::{heir_of_init, init_requests, signal_init};
-pub use jobs::{note_input, note_shared_change, note_signal};
 pub use outbox::{
     astray, base_opened, base_seen, base_used, missing_file, not_replayable, notice, panicked, relay, report_buffers,
     scanned, send_core, send_packet, trace, unsupported,
@@ -35,7 +33,7 @@ pub use power::{boot, branch, is_on};
 pub use requests::{
     are_reads_sound, await_flush, await_turn, note_disk_use, note_shared_use, read_disk, start_flush, write_disk,
 };
-pub use service::{set_sysctls, tell};
+pub use service::{is_waiting, set_sysctls, tell};
 pub use shutdown::{CALLS, fence, sysrq_trigger};
-pub use signal_faults::{Sender, note_end, note_going_on, note_passed_on};
+pub use signal_faults::{Sender, note_end, note_going_on};
 pub use turn::run;

@@ -53,7 +53,6 @@ pub(super) fn switch_on(boot: Boot) {
     fs::power_on();
     ns::power_on();
     vfs::follow::power_on();
-    vfs::shared::reading::forget();
     super::service::power_on();
     if !self::boot().service.is_held {
         command::start();
@@ -71,7 +70,7 @@ pub(super) fn switch_off(lose_unsynced: Option<bool>) {
 }
 
 pub(super) fn wipe() {
-    if vfs::shared::wiping::wipe() {
+    if vfs::shared::has_changed() {
         outbox::send(&FromGuest::Found(Err("changes to a shared volume")));
     }
     fs::wipe();

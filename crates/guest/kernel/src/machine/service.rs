@@ -39,8 +39,6 @@ static TESTS: Global<RefCell<BTreeMap<u32, Test>>> = Global::new(RefCell::new(BT
 static HAS_STARTED: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether some mounts wait for that.
 static LACKS_MOUNTS: Global<Cell<bool>> = Global::new(Cell::new(false));
-/// Whether the command's health checks have yet to decide.
-static AWAITS_HEALTH: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether this boot's have been set.
 static HAS_SYSCTLS: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// How many have run to their ends. Compose runs them, so Docker knows nothing of them when it starts a container again.
@@ -58,6 +56,11 @@ pub(super) fn power_on() {
     // What a boot writes is durable.
     once_mounted(|| _ = vfs::shared::take_unflushed());
     list_tests();
+}
+
+/// The member is on, and its command has yet to be started in this boot.
+pub fn is_waiting() -> bool {
+    power::is_on() && power::boot().service.is_held && !HAS_STARTED.get()
 }
 
 /// Docker keeps nothing in memory from one start of a container to the next.
@@ -141,7 +144,6 @@ pub(super) fn attend(run: u64) {
     if !boot.service.sends_news {
         return;
     }
-    AWAITS_HEALTH.set(boot.service.health_check.is_some());
     let attendant = sched::spawn(TaskKind::Service, move || {
         while let Some((command, overrides)) = boot.service.post_start.get(HOOKS_DONE.get()) {
             let output = console::Tail::default();
@@ -161,10 +163,6 @@ pub(super) fn attend(run: u64) {
         }
     });
     command::wake_at_end(attendant);
-}
-
-pub(super) fn awaits_health() -> bool {
-    AWAITS_HEALTH.get()
 }
 
 /// A shutdown signals hooks and checks too, so from then on their ends say nothing.
@@ -223,7 +221,6 @@ fn check_health(run: u64, check: &HealthCheck) -> Option<()> {
         let has_passed = run_beside(run, &check.command, Overrides::default(), null, Count::Usual, deadline_ns)? == 0;
         failures = if has_passed { 0 } else { failures + u64::from(counts) };
         if (has_passed || failures >= check.retries) && health.replace(has_passed) != Some(has_passed) {
-            AWAITS_HEALTH.set(false);
             tell(News::Healthy(has_passed));
         }
     }

@@ -18,7 +18,7 @@ use lockstep_device::{Delay, FromGuest, service::News};
 const SHUTDOWN_NS: u64 = 90_000_000_000;
 /// The same after a signal that asks for no end and is not expected. It serves a process that looks only once a second.
 const PROMPT_NS: u64 = 2_000_000_000;
-pub(super) const ASKING_FOR_AN_END: [u32; 4] = [SIGTERM, SIGINT, SIGQUIT, SIGKILL];
+const ASKING_FOR_AN_END: [u32; 4] = [SIGTERM, SIGINT, SIGQUIT, SIGKILL];
 /// A code is passed on within this time.
 const PASSED_ON_NS: u64 = 1_000_000_000;
 
@@ -62,7 +62,6 @@ struct Stop {
 static STOPS: Global<RefCell<Vec<Stop>>> = Global::new(RefCell::new(Vec::new()));
 static HITS: Global<RefCell<Vec<Hit>>> = Global::new(RefCell::new(Vec::new()));
 static ENDS: Global<RefCell<Vec<End>>> = Global::new(RefCell::new(Vec::new()));
-static HAVE_HIT: Global<Cell<bool>> = Global::new(Cell::new(false));
 static COUNTED_UNTIL_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 /// Takes the time that has passed from what is left. Call it before a change to what holds processes up.
@@ -120,7 +119,6 @@ pub(super) fn send(name: &str, signal: u32, is_expected: bool) {
     if inbox::is_frozen() && !only_pauses(signal) && targets.iter().any(|process| process.is_alive()) {
         delays::begin(Delay::Thaw);
     }
-    HAVE_HIT.update(|before| before || HITS.borrow().iter().any(|hit| !only_pauses(hit.signal)));
 }
 
 /// Sees each process that is continued or ends. Whoever did that may have ended a fault.
@@ -139,16 +137,6 @@ pub(super) fn have_asked_for_an_end() -> bool {
     HITS.borrow().iter().any(Hit::asks_for_an_end)
 }
 
-/// Whether a signal may have brought on the command's end, however late and with whatever code.
-pub(super) fn have_hit() -> bool {
-    HAVE_HIT.get()
-}
-
-/// Process 1 gives the command a signal, as for a health check's `kill 1`.
-pub fn note_passed_on(signal: u32) {
-    HAVE_HIT.update(|before| before || signal != 0 && !only_pauses(signal));
-}
-
 fn only_pauses(signal: u32) -> bool {
     [SIGSTOP, SIGCONT].contains(&signal)
 }
@@ -156,7 +144,6 @@ fn only_pauses(signal: u32) -> bool {
 /// The command starts, with processes of its own.
 pub(super) fn forget() {
     HITS.take();
-    HAVE_HIT.take();
     ENDS.take();
 }
 
@@ -164,7 +151,6 @@ pub(super) fn forget() {
 pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
     count_time();
     note_going_on(process);
-    super::jobs::note_end(process);
     let code = status.shell_code();
     let is_its_hit = |hit: &&Hit| core::ptr::eq(hit.process.as_ptr(), process) && 128 + hit.signal as i32 == code;
     let left_ns = HITS.borrow().iter().find(is_its_hit).map(|hit| hit.left_ns);

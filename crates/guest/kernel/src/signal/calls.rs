@@ -150,10 +150,6 @@ fn kill(sender: &Thread, pid: i32, signal: u32) -> Result<()> {
     let mut targets = match pid {
         _ if caller.names_kernel(pid as u32) => match machine::heir_of_init() {
             Some(command) if !KEPT_BY_INIT.contains(&signal) => {
-                // What the command's own processes ask for is its own end.
-                if caller.launch != command.launch {
-                    machine::note_passed_on(signal);
-                }
                 vec![command]
             }
             _ if signal > LAST_SIGNAL => return Err(Errno::EINVAL),

@@ -11,7 +11,6 @@ use linux_raw_sys::general::*;
 /// Sends a signal to a process, or to one of its threads. Only a full queue refuses it.
 pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()> {
     let (signal, signals) = (info.signal, &process.signals);
-    crate::machine::note_signal(process, signal);
     match signal {
         _ if !process.is_alive() => return Ok(()),
         SIGKILL => {

@@ -4,7 +4,7 @@ use super::{
     Path,
     anchor::location_of,
     context::Context,
-    shared::{Guarded, wiping},
+    shared::Guarded,
     walk::{Last, Walk},
 };
 use crate::prelude::*;
@@ -31,13 +31,6 @@ pub fn find_with(walk: &mut Walk, fd: i32, path: &[u8], flags: u32) -> Result<Pa
         return anchor(fd);
     }
     walk.resolve(&start(walk, fd, path)?, path, flags & AT_SYMLINK_NOFOLLOW == 0)
-        .inspect(|found| wiping::note_found(found.inode()))
-}
-
-/// Finds a new working folder.
-pub fn find_to_enter(path: &[u8]) -> Result<Path> {
-    let mut walk = Walk::current();
-    walk.resolve(&start(&walk, AT_FDCWD, path)?, path, true).inspect(|found| wiping::note_entered(found.inode()))
 }
 
 pub fn find(fd: i32, path: &[u8], flags: u32) -> Result<Path> {

@@ -53,6 +53,11 @@ impl Dentry {
         child
     }
 
+    /// An entry that its folder does not know of.
+    pub(super) fn unlisted_child(self: &Rc<Self>, name: &[u8], inode: Rc<Inode>) -> Rc<Self> {
+        Self::new(inode, Some((self.clone(), name.into())))
+    }
+
     /// Looks up one name, other than `.` and `..`, with no permission check and no regard for mounts.
     pub fn child(self: &Rc<Self>, name: &[u8]) -> Result<Option<Rc<Self>>> {
         let Some(inode) = self.inode.find(name)? else { return Ok(None) };

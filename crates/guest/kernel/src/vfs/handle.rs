@@ -26,6 +26,7 @@ use crate::{
 };
 use core::ops::Range;
 use linux_raw_sys::{general::*, ioctl::FIONREAD};
+use lockstep_device::DiskRequest;
 
 pub struct Handle {
     path: Guarded,
@@ -54,6 +55,7 @@ pub fn size_limit(needed: u64) -> Result<u64> {
 pub fn note_modified(path: &Path) {
     let inode = path.inode();
     inode.touch();
+    shared::note_request(inode, DiskRequest::Change);
     super::capabilities::revoke(inode);
     if inode.attributes().mode & (S_ISUID | S_ISGID) != 0 && !Credentials::effective().can(CAP_FSETID) {
         inode.edit(|attributes| attributes.mode &= !Credentials::effective().bits_to_drop(*attributes));
@@ -72,7 +74,7 @@ pub fn await_faulty_disk(open: &OpenFile, offset: Option<u64>, len: usize) -> Re
     let start = offset.unwrap_or(handle.position.get());
     let Some(file) = handle.inode().regular().filter(|file| start < file.size() && len > 0) else { return Ok(()) };
     let range = start..start.saturating_add(len as u64).min(file.size());
-    handle.note_shared_read(open, &range);
+    shared::note_request(handle.inode(), DiskRequest::Read);
     if machine::are_reads_sound() || !handle.inode().volume.is_disk() { Ok(()) } else { file.fetch(&range) }
 }
 
@@ -110,18 +112,11 @@ impl Handle {
         if is_direct && !is_whole() { Err(Errno::EINVAL) } else { Ok(is_direct) }
     }
 
-    #[inline]
-    fn note_shared_read(&self, open: &OpenFile, range: &Range<u64>) {
-        if self.inode().volume.is_shared() {
-            shared::reading::note_read(self.path.as_last_seen(), range, open.has_flag(O_DIRECT));
-        }
-    }
-
     /// Waits for what a read needs from the disk. The kernel's own reads do not, since their callers may not block.
     fn await_pages(&self, file: &Regular, open: &OpenFile, start: u64, to: &Writer) -> Result<()> {
         let range = start..start.saturating_add(to.remaining() as u64).min(file.size());
         if !range.is_empty() && to.is_user() {
-            self.note_shared_read(open, &range);
+            shared::note_request(self.inode(), DiskRequest::Read);
         }
         if range.is_empty() || !self.inode().volume.is_disk() {
             return Ok(());
@@ -155,7 +150,6 @@ impl Handle {
         if path.dentry.is_nameless() {
             return Err(Errno::ENOENT);
         }
-        shared::wiping::note_read(self.inode());
         let begun = self.listing.take().filter(|_| self.position.get() != 0);
         let mut listing = begun.map_or_else(|| Listing::new(&path.dentry).map(Box::new), Ok)?;
         let offered = listing.offer(&path.dentry, &self.position, take);
@@ -196,12 +190,11 @@ impl Handle {
         if self.inode().volume.is_shared() && (file.size() > size || open.has_flag(__O_SYNC)) {
             shared::note_reshaped(self.inode());
         }
-        if self.inode().volume.is_shared() && open.has_flag(O_DSYNC) {
-            shared::note_durable_write(self.inode());
-        } else if self.inode().volume.is_shared() {
+        if self.inode().volume.is_shared() && !open.has_flag(O_DSYNC) {
             shared::note_write(self.inode());
-        } else if self.inode().volume.is_disk() {
-            shared::wiping::note_change_of_disk();
+        }
+        if open.has_flag(O_DIRECT) {
+            shared::note_request(self.inode(), DiskRequest::Write);
         }
         note_modified(path);
         super::follow::note_written(self.inode(), start..start + written as u64);

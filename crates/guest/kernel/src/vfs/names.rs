@@ -28,9 +28,7 @@ impl Last {
     }
 
     fn require_vacant(&self, for_directory: bool) -> Result<()> {
-        let taken = self.is_plain().then(|| self.find()).ok_or(Errno::EEXIST)??;
-        super::shared::wiping::note_making(self.folder.inode(), taken.as_ref().map(|it| &**it.inode()));
-        if taken.is_some() {
+        if !self.is_plain() || self.find()?.is_some() {
             return Err(Errno::EEXIST);
         }
         if self.slash && !for_directory { Err(Errno::ENOENT) } else { self.folder.require_changeable() }
@@ -54,6 +52,7 @@ impl Last {
 fn assign<const COUNT: usize>(changes: [(&Last, Option<&Rc<Inode>>); COUNT]) {
     changes.iter().filter(|(_, inode)| inode.is_none()).for_each(|(last, _)| listing::note_removed(&last.name));
     super::shared::note_names(&changes);
+    changes.iter().for_each(|(last, _)| crate::fs::followed_links::note_name(last));
     let stored = changes.map(|(last, inode)| match last.folder.dentry.layers() {
         Some(layers) => (last, layers.assign(last.folder.dentry.volume(), &last.name, inode)),
         None => (last, inode.cloned()),

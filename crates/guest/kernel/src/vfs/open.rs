@@ -10,7 +10,7 @@ use super::{
     layers,
     leases::break_leases,
     names,
-    shared::{Uses, wiping},
+    shared::Uses,
     tree::{Body, Inode, Regular},
     walk::Walk,
 };
@@ -62,9 +62,6 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
     }
     let open_found = || {
         let open = open_path(found.clone(), flags)?;
-        if flags & O_ACCMODE != O_WRONLY {
-            wiping::note_found(found.inode());
-        }
         if open.is_writable() {
             super::sdk_files::note_opened(&walk, &found, &open);
         }
@@ -79,7 +76,6 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
         let inode = found.inode();
         if let Some(file) = inode.regular().filter(|_| has(O_TRUNC)) {
             file.resize(inode, 0)?;
-            wiping::note_emptied(inode);
             let open = open_found();
             handle::note_modified(&found);
             return open;
@@ -111,10 +107,7 @@ fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: 
         return Ok((names::create(walk, &last, mode, |volume| Body::Regular(Regular::empty(volume)))?, true));
     };
     match &found.inode().body {
-        _ if flags & O_EXCL != 0 => {
-            wiping::note_found(found.inode());
-            Err(Errno::EEXIST)
-        }
+        _ if flags & O_EXCL != 0 => Err(Errno::EEXIST),
         Body::Regular(_) | Body::Fifo(_) => walk.who.require_may_reuse(&found).map(|()| (found.clone(), false)),
         _ if flags & O_NOFOLLOW != 0 => Ok((found, false)),
         Body::Symlink(target) => {

@@ -46,15 +46,10 @@ pub(super) fn alone_hold(outputs: &[Rc<OpenFile>]) -> bool {
 }
 
 /// A session counts only while its leader lives, since `su` too makes one for the command that it runs.
-pub fn shows_sign(process: &Process) -> bool {
+fn shows_sign(process: &Process) -> bool {
     process.session() == process.pid && process.numbers != process.launch
         || process.signals.ignored().has(SIGHUP)
         || process.open_files().iter().any(|it| net::is_serving(it))
-}
-
-/// Whether its input is a pipe that a program has made.
-pub fn is_filter(process: &Process) -> bool {
-    file(process, 0).is_some_and(|input| pipe::is_programs(&input))
 }
 
 fn writes(process: &Process, number: i32) -> impl Iterator<Item = writers::Write> {

@@ -54,7 +54,6 @@ pub fn crash() {
 
 impl Channel {
     pub(super) fn run(self: Rc<Self>, command: Vec<String>) {
-        crate::machine::note_input(|| true);
         let [stdin, input] = pipe::pair(0);
         // A command may close its input at any time.
         self.spawn(move |channel| _ = channel.receive_into(&input));

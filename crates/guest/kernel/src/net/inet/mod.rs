@@ -71,12 +71,6 @@ fn may_ping([first, last]: [u32; 2]) -> bool {
     who.groups.iter().chain([&who.gid.effective]).any(|gid| (first..=last).contains(gid))
 }
 
-fn is_another_members(address: SocketAddr) -> bool {
-    let boot = machine::boot();
-    let mut members = (0..).zip(boot.service.addressing.iter().flat_map(|all| &all.members));
-    members.any(|(index, its)| index != boot.index && its.iter().any(|(own, _)| *own == address.ip().to_canonical()))
-}
-
 impl Inet {
     fn adopt(common: Rc<Common>, network: Rc<Network>, id: SocketId) -> Rc<SocketFile> {
         network.set_holder(id, Some((common.queue.clone(), common.inode)));
@@ -237,12 +231,7 @@ impl SocketFamily for Inet {
     }
 
     fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
-        let got = if self.is_stream() { self.receive_stream(flags, data) } else { self.receive_datagram(flags, data) }?;
-        machine::note_input(|| {
-            let sender = address::decode(&got.from, self.common.kind.domain).ok();
-            sender.or_else(|| self.stack().summary(self.id).peer).is_some_and(is_another_members)
-        });
-        Ok(got)
+        if self.is_stream() { self.receive_stream(flags, data) } else { self.receive_datagram(flags, data) }
     }
 
     fn receive_error(&self, data: &mut Writer) -> Result<Incoming> {
@@ -260,7 +249,6 @@ impl SocketFamily for Inet {
     fn accept(&self) -> Result<(Rc<SocketFile>, Address)> {
         let id = self.stack().accept(self.id)?;
         let peer = self.stack().summary(id).peer;
-        machine::note_input(|| peer.is_some_and(is_another_members));
         let peer = peer.map(|peer| self.encode(peer)).unwrap_or_default();
         let common =
             Common::within(self.common.namespace.clone(), self.common.kind, self.common.settings.borrow().clone());

@@ -45,6 +45,7 @@ fn change(target: &Path, event: u32, edit: impl Fn(&mut Attributes)) -> Result<(
     }
     journal::note_attributes(inode);
     inode.change(edit);
+    crate::vfs::shared::note_request(inode, lockstep_device::DiskRequest::Change);
     inotify::event(&target.dentry, event);
     Ok(())
 }

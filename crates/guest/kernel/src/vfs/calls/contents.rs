@@ -10,7 +10,7 @@ use crate::{
         anchor::{inode_of, location_of},
         at,
         handle::{Handle, note_modified, size_limit},
-        shared::Uses,
+        shared::{self, Uses},
         tree::{
             Body, Errors, Inode, Regular,
             durability::{self, Metadata, WHOLE_FILE},
@@ -97,7 +97,7 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     let bytes_before = file.occupied_bytes();
     change(file, inode, range, keep_size)?;
     if inode.volume.is_shared() && file.occupied_bytes() > bytes_before {
-        machine::note_shared_use(DiskRequest::Room);
+        shared::note_request(inode, DiskRequest::Room);
     }
     note_modified(&target);
     Ok(())
@@ -136,9 +136,7 @@ fn with_cached<T>(open: &Rc<OpenFile>, work: impl FnOnce(&crate::vfs::tree::Regu
 /// The pages around one that need nothing from the disk. If that one does, they are none.
 /// No touch of a shared volume's pages is seen, so to map them counts as a read.
 pub fn cached_around(open: &Rc<OpenFile>, page: u64) -> Range<u64> {
-    if location_of(open).as_last_seen().inode().volume.is_shared() {
-        machine::note_shared_use(DiskRequest::Read);
-    }
+    shared::note_request(location_of(open).as_last_seen().inode(), DiskRequest::Read);
     with_cached(open, |file| file.cached_around(page)).unwrap_or(0..u64::MAX)
 }
 
@@ -179,7 +177,7 @@ fn sync(_: &Thread) -> Result<()> {
 fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
     let open = thread.files().get(fd)?;
     if open.anchor.get().is_some_and(|anchor| anchor.inode.volume.is_shared()) {
-        crate::vfs::shared::take_unflushed();
+        shared::note_flush_of_all();
     }
     let Some(anchor) = open.anchor.get().filter(|anchor| anchor.inode.volume.writes_to_disk()) else { return Ok(()) };
     let flushed = durability::flush_all();

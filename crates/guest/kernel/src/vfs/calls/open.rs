@@ -148,7 +148,7 @@ fn enterable(folder: Path) -> Result<Path> {
 }
 
 fn chdir(_: &Thread, path: Addr) -> Result<()> {
-    Context::current().set_working(enterable(at::find_to_enter(&path.read_path()?)?)?);
+    Context::current().set_working(enterable(at::find(AT_FDCWD, &path.read_path()?, 0)?)?);
     Ok(())
 }
 

@@ -81,6 +81,7 @@ fn answer(bytes: &[u8], to: Addr, len: usize) -> Result {
 fn note_change(target: &Path, name: Vec<u8>, before: Option<Vec<u8>>) {
     journal::note_xattr(target.inode(), name, before);
     target.inode().change(|_| ());
+    crate::vfs::shared::note_request(target.inode(), lockstep_device::DiskRequest::Change);
     inotify::event(&target.dentry, IN_ATTRIB);
 }
 

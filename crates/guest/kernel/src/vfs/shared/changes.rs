@@ -1,6 +1,6 @@
 //! What the holder of a volume has changed. Names are sent in the order of their changes, and contents as they then are.
 
-use super::{Id, Replica, lease::Message, mapped::Liberty, pieces};
+use super::{Id, Replica, lease::Message, mapped::Liberty, note_request, pieces};
 use crate::{
     machine,
     prelude::*,
@@ -12,6 +12,7 @@ use crate::{
 };
 use core::ops::Range;
 use linux_raw_sys::general::{IN_ATTRIB, IN_CLOSE_WRITE, IN_MODIFY};
+use lockstep_device::DiskRequest;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,11 @@ pub(super) struct Unsent {
 impl Replica {
     #[cold]
     fn note(&self, inode: &Inode, written: Range<u64>) -> Option<Id> {
+        note_request(inode, DiskRequest::Change);
+        self.add_unsent(inode, written)
+    }
+
+    fn add_unsent(&self, inode: &Inode, written: Range<u64>) -> Option<Id> {
         let (id, inodes) = (self.id(inode).filter(|_| !self.is_mirroring.get())?, &mut self.unsent.borrow_mut().inodes);
         let (_, ranges) = inodes.entry(id).or_insert((self.inode(id)?, RangeSet::new()));
         ranges.extend(Some(written).filter(|range| !range.is_empty()));
@@ -110,28 +116,24 @@ impl Replica {
             [(last, Some(inode))] => {
                 let (entry, known) = (entry(last)?, self.id(inode));
                 let id = known.unwrap_or((machine::boot().index, inode.number));
-                if inode.is_directory() && crate::process::try_current().is_some() {
-                    machine::note_shared_use(lockstep_device::DiskRequest::Room);
+                if inode.is_directory() {
+                    note_request(last.folder.inode(), DiskRequest::Room);
                 }
                 if known.is_none() {
                     self.known.borrow_mut().add(id, inode);
                     // It may have been written, locked or run before it had a name.
                     locks = Some(locks::own(inode)).filter(|own| !own.is_empty()).map(|own| Change::Locks(id, own));
                     self.unsent.borrow_mut().used.insert(id);
-                    self.note(inode, 0..inode.regular().map_or(0, Regular::size));
+                    self.add_unsent(inode, 0..inode.regular().map_or(0, Regular::size));
                 }
                 Change::Add(entry, id, known.is_none().then(|| (inode.attributes().mode, Shape::of(inode))))
             }
             _ => Change::Remove(entry(names[0].0)?),
         };
         self.unsent.borrow_mut().in_order.extend([change].into_iter().chain(locks));
-        super::unflushed::note_name();
-        names.iter().flat_map(|(_, inode)| *inode).for_each(super::wiping::note_named);
+        names.iter().for_each(|(last, _)| super::unflushed::note_name(last.folder.inode()));
         let changed = names.iter().flat_map(|(last, inode)| [last.folder.inode()].into_iter().chain(*inode));
-        for inode in changed {
-            super::note_reshaped(inode);
-            super::wiping::note_change(inode);
-        }
+        changed.for_each(|inode| super::note_reshaped(inode));
         Some(())
     }
 
@@ -162,7 +164,7 @@ impl Replica {
 
 #[inline]
 pub fn note_attributes(inode: &Inode) {
-    note_written(inode, 0..0);
+    Replica::of(inode).and_then(|replica| replica.add_unsent(inode, 0..0));
 }
 
 #[inline]

@@ -4,7 +4,7 @@
 //! lease first goes from member to member in that order, until one has filled the volume. A kernel takes its turn even
 //! while its member is frozen or off.
 
-use super::{Replica, changes::Shape, create, lease::Message, mirror, pieces};
+use super::{Replica, changes::Shape, create, evading::preparing, lease::Message, mirror, pieces};
 use crate::{
     machine,
     prelude::*,
@@ -45,7 +45,7 @@ impl Replica {
         let due = self.filling.offer.borrow_mut().take_if(|(sharing, _)| sharing.turn == self.filling.passes.get());
         let Some((sharing, original)) = due else { return };
         sched::off_the_clock(|| {
-            self.filling.error.set(original.and_then(|original| copy_tree(&original, &self.root).err()));
+            self.filling.error.set(original.and_then(|original| preparing(|| copy_tree(&original, &self.root)).err()));
             self.send_changes();
         });
         // What a boot writes is durable.

@@ -19,7 +19,6 @@ pub(super) fn last(folder: Rc<Dentry>, name: &[u8]) -> Last {
 
 impl Replica {
     pub(super) fn mirror(&self, change: Change, from: u16) {
-        crate::machine::note_shared_change();
         // The sender has found room for it.
         let cap = &self.root.volume().quota.cap_bytes;
         let cap_bytes = cap.replace(NO_CAP);

@@ -5,26 +5,27 @@
 //! order to every kernel, whether its member is on, frozen or cut off. `journal/shared-volumes.md` has the reasons.
 
 mod changes;
+mod evading;
 mod filling;
 mod guard;
 mod lease;
 mod mapped;
 mod mirror;
-pub mod reading;
+pub mod places;
 mod unflushed;
 mod uses;
-pub mod wiping;
 
 pub use changes::{note_attributes, note_cut, note_entry, note_event, note_locks, note_names, note_written};
+pub use evading::{has_changed, note_request};
 pub use filling::offer;
 pub use guard::Guarded;
 pub use lease::{hear, settle_all};
 pub use mapped::{allow_stores, prepare_link, prepare_move};
-pub use unflushed::{note_durable_write, note_flush, note_reshaped, note_write, take_unflushed};
+pub use unflushed::{note_flush, note_flush_of_all, note_reshaped, note_write, take_unflushed};
 pub use uses::{Uses, note_uses};
 
 use super::{
-    Credentials, Dentry, FileSystem, Mount, Options, Path, Settings, Storage, Volume, Walk,
+    Credentials, Dentry, FileSystem, Mount, Options, Settings, Storage, Volume, Walk,
     tree::{Attributes, Body, Directory, Inode, Quota, Regular},
 };
 use crate::{machine, prelude::*};
@@ -142,23 +143,22 @@ impl Replica {
             let what = "a link in the `subpath` of a shared volume that has had a writable shared mapping";
             return Err(machine::unsupported(what, Errno::ELOOP));
         }
-        let (mut walk, root) = walk_beneath(self.root.clone());
+        let root = Mount::internal().root().with(self.root.clone());
+        let mut walk = Walk::new(root.clone(), Credentials::KERNEL);
+        walk.limit(RESOLVE_BENEATH, &root);
         Ok(walk.follow(&root.with(folder), root.with(entry))?.dentry)
     }
-}
-
-/// A walk that cannot leave a volume's top folder, and that folder's path.
-pub fn walk_beneath(top: Rc<Dentry>) -> (Walk, Path) {
-    let root = Mount::internal().root().with(top);
-    let mut walk = Walk::new(root.clone(), Credentials::KERNEL);
-    walk.limit(RESOLVE_BENEATH, &root);
-    (walk, root)
 }
 
 /// Waits until an inode is up to date, if it is on a shared volume. It stays so until the task next gives way.
 #[inline]
 pub(super) fn sync(inode: &Inode) -> Result<()> {
     Replica::of(inode).map_or(Ok(()), |replica| replica.acquire())
+}
+
+/// The number of the shared volume that an inode is on.
+pub fn number_of(inode: &Inode) -> Option<u32> {
+    Replica::of(inode).map(|replica| replica.number)
 }
 
 /// Refuses to use a socket or a FIFO that another member has made, since its other end is in that one's kernel.
@@ -178,7 +178,8 @@ pub fn open(number: u32, subpath: &str) -> Result<Rc<Dentry>> {
     replica.filling.error.get().map_or(Ok(()), Err)?;
     subpath.split('/').filter(|name| !name.is_empty()).try_fold(replica.root.clone(), |folder, name| {
         let attributes = replica.root.inode().attributes();
-        let make = || create(&folder, name.as_bytes(), attributes, Body::Directory(Directory::empty()));
+        let make =
+            || evading::preparing(|| create(&folder, name.as_bytes(), attributes, Body::Directory(Directory::empty())));
         let entry =
             folder.child(name.as_bytes())?.map_or_else(|| machine::is_on().then(make).ok_or(Errno::EIO)?, Ok)?;
         replica.follow(folder, entry)
@@ -195,11 +196,15 @@ pub fn has_plain_part(number: u32, subpath: &str) -> Result<bool> {
     replica.acquire().map(|()| names.try_fold(replica.root.clone(), step).is_some())
 }
 
-/// Gives an inode a name that is free, with no other checks.
+/// Gives the place of a mount a name that is free, with no other checks.
 pub fn add(folder: &Rc<Dentry>, name: &[u8], inode: &Rc<Inode>) -> Result<Rc<Dentry>> {
     sync(folder.inode())?;
     let last = mirror::last(folder.clone(), name);
-    if last.find()?.is_some() || !machine::is_on() { Err(Errno::EEXIST) } else { Ok(last.add(inode)?.dentry) }
+    if last.find()?.is_some() || !machine::is_on() {
+        Err(Errno::EEXIST)
+    } else {
+        evading::preparing(|| Ok(last.add(inode)?.dentry))
+    }
 }
 
 /// The name must be free, and it must be this member's turn.

@@ -1,7 +1,7 @@
 //! What this member has changed on shared volumes, and a disk would not yet have. A power loss takes none of it, so it
 //! has not acted in full if there is any.
 
-use super::mapped::is_mapped;
+use super::{evading::counts, mapped::is_mapped, note_request};
 use crate::{
     machine,
     mm::pages_around,
@@ -45,14 +45,11 @@ pub(super) fn note_mapping(inode: &Rc<Inode>) {
     note_risk(inode, NEVER);
 }
 
-/// A write that leaves nothing at risk by itself.
-pub fn note_durable_write(inode: &Rc<Inode>) {
-    machine::note_shared_use(DiskRequest::Change);
-    super::wiping::note_change(inode);
-}
-
 fn note_risk(inode: &Rc<Inode>, durable_ns: u64) {
-    note_durable_write(inode);
+    if !counts(inode) {
+        return;
+    }
+    note_request(inode, DiskRequest::Change);
     let (files, entry) = (&mut *FILES.borrow_mut(), (Rc::downgrade(inode), durable_ns));
     if files.insert(Rc::as_ptr(inode).addr(), entry).is_none() && files.len().is_power_of_two() {
         files.retain(|_, file| is_at_risk(file));
@@ -65,13 +62,15 @@ pub(super) fn note_use(inode: &Inode) {
     entry.filter(|(_, durable_ns)| *durable_ns == NEVER).and_then(|(inode, _)| inode.upgrade()).inspect(note_write);
 }
 
-pub(super) fn note_name() {
-    NAMES_NS.set(disk_clock::now_ns() + durability::NAMES_EXPIRE_NS);
+pub(super) fn note_name(folder: &Inode) {
+    if counts(folder) {
+        NAMES_NS.set(disk_clock::now_ns() + durability::NAMES_EXPIRE_NS);
+    }
 }
 
 /// As on ext4, it makes all names durable too if it needs the journal. A file stays at risk unless the range has all its pages.
 pub fn note_flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) {
-    machine::note_shared_use(DiskRequest::Flush);
+    note_request(inode, DiskRequest::Flush);
     let is_dirty = || FILES.borrow().get(&Rc::as_ptr(inode).addr()).is_some_and(is_at_risk);
     if inode.regular().is_none() || RESHAPED.borrow().contains(&inode.number) || metadata == Metadata::All && is_dirty()
     {
@@ -81,6 +80,13 @@ pub fn note_flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) {
     let pages = pages_around(range);
     if !is_mapped(inode) && pages.start == 0 && inode.regular().is_none_or(|file| file.size() <= pages.end) {
         FILES.borrow_mut().remove(&Rc::as_ptr(inode).addr());
+    }
+}
+
+/// For `sync` and `syncfs`.
+pub fn note_flush_of_all() {
+    if take_unflushed() {
+        machine::note_shared_use(DiskRequest::Flush);
     }
 }
 

@@ -1,7 +1,11 @@
 //! Folders: names in memory, filled in from a read-only layer as they are asked for.
 
 use super::{Attributes, Body, Inode, Name, lower::Lower, now_ns};
-use crate::{prelude::*, process, vfs::generated::Generator};
+use crate::{
+    prelude::*,
+    process,
+    vfs::{generated::Generator, shared::places},
+};
 
 /// After this many absent names, a folder is listed, so that remembered misses take bounded memory.
 const MAX_MISSES: u32 = 64;
@@ -204,7 +208,9 @@ impl Inode {
             &Entry::Listed { number, kind } => Some(Listed { name: name.clone(), number, kind }),
             Entry::Absent => None,
         };
-        Ok(entries.iter().filter_map(line).collect())
+        let mut listing = entries.iter().filter_map(line).collect();
+        places::join(self, &mut listing);
+        Ok(listing)
     }
 
     /// About how many names it has, of those that are in memory.
@@ -218,6 +224,7 @@ impl Inode {
     /// Whether a name that it listed is gone. As on Linux, an overlay's folder does not tell.
     pub fn has_lost(&self, name: &[u8]) -> bool {
         self.directory().is_ok_and(|it| it.generator().is_none() && !it.entries.borrow().contains_key(name))
+            && places::find(self, name).is_none()
     }
 
     pub fn is_empty_folder(&self) -> Result<bool> {

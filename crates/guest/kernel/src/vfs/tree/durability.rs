@@ -383,7 +383,7 @@ pub fn flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) -> Resul
 }
 
 pub fn flush_all() -> Result<()> {
-    crate::vfs::shared::take_unflushed();
+    crate::vfs::shared::note_flush_of_all();
     // It does their work, and in the time that this takes.
     DISK.chores.borrow_mut().retain(|(at_ns, chore)| !matches!(chore, Chore::SaveAll) || *at_ns < clock::now());
     flush_with(None, |flush, fails| {

@@ -77,7 +77,6 @@ pub fn apply(assignments: &[Assignment]) {
     };
     let entries: Vec<Entry> = assignments.iter().map(step).collect();
     if is_tracked {
-        crate::vfs::shared::wiping::note_change_of_disk();
         entries.iter().filter_map(|(.., before)| before.as_ref()).for_each(held::note_let_go);
         push(Undo::Names(entries));
     }

@@ -369,8 +369,11 @@ impl World {
 
     pub(super) fn step(&mut self, member: u16, event: Event, now_ns: u64) -> Vec<Stop> {
         self.collect_uptimes(now_ns);
-        let was_absent = self.is_absent(member);
+        let (was_absent, command) = (self.is_absent(member), self.life(member).command);
         let ended = self.lives[usize::from(member)].step(event, now_ns);
+        if self.life(member).is_running() && self.life(member).command != command {
+            self.check_links_at_start(member);
+        }
         if self.is_absent(member) != was_absent {
             self.tell_of_absence(member, now_ns);
         }

@@ -28,7 +28,6 @@ impl World {
                 let name = self.plan.names.get(usize::from(member))?;
                 let done_ns = [since_ns, if until_ns == NEVER { u64::MAX } else { until_ns.checked_sub(1)? }];
                 let why = match doubt {
-                    Doubt::Clash => return self.debt_of_wipe(member).map(|debt| Claim { done_ns, ..debt }),
                     Doubt::MappedAssertions => format!(
                         "what {name} stored in a mapped file of assertions was not checked: \
                     write to that file, or keep it under 16 MiB and unmap it before the verdict"

@@ -31,8 +31,6 @@ pub struct Ledger {
     /// The last is of the fault that is being carried out, to which its member's kernel may yet answer.
     is_last_open: bool,
     drops: BTreeSet<Evidence>,
-    /// By member, a `wipe` that is owed after all if that finds what was spared.
-    wipes: BTreeMap<u16, Entry>,
     /// By member: from when each has held, and until when.
     pub(super) doubts: BTreeMap<(u16, Doubt), [u64; 2]>,
     /// The time and the reason of the first signal that reached a checker unexpected, by whether it was drawn.
@@ -86,10 +84,12 @@ impl Entry {
         });
     }
 
-    fn spare(&mut self, what: &str) {
-        self.miss.get_or_insert(format!("does not act on {what} a shared volume: let only this service mount that"));
+    fn spare(&mut self, what: &str, advice: &str) {
+        self.miss.get_or_insert_with(|| format!("does not act on {what} a shared volume: {advice}"));
     }
 }
+
+const UNSHARE: &str = "let only this service mount that";
 
 const NO_PROCESS: &str = "no such process was running";
 
@@ -112,10 +112,7 @@ impl Effect {
 
 impl Ledger {
     pub fn is_possible(&self, members: usize) -> bool {
-        super::super::possible::are_valid(
-            self.entries.iter().chain(self.wipes.values()).map(|entry| &entry.fault),
-            members,
-        )
+        super::super::possible::are_valid(self.entries.iter().map(|entry| &entry.fault), members)
     }
 
     fn open_entry(&mut self, member: u16) -> Option<&mut Entry> {
@@ -167,11 +164,6 @@ impl World {
         if matches!(effect, Effect::Moot(_)) {
             entry.waive_if_asked();
         }
-        if let (Action::Wipe(_), Some(member), None, None) = (action, action.member(), entry.waiver, &entry.miss)
-            && self.ledger.wipes.get(&member).is_none_or(|earlier| earlier.by <= by)
-        {
-            self.ledger.wipes.insert(member, entry.clone());
-        }
         self.forget_what_is_settled(*at_ns);
         self.ledger.entries.push(entry);
         self.ledger.is_last_open = !matches!(effect, Effect::LeftOut(_));
@@ -207,9 +199,16 @@ impl World {
         }
     }
 
+    fn advice_on_sparing(&self, slot: usize) -> String {
+        let spec = self.spec(slot);
+        let owed = spec.mounts().iter().filter(|mount| !mount.spared && self.services.shares(mount));
+        let paths = Vec::from_iter(owed.map(|mount| mount.path.as_str())).join(" or ");
+        format!("{UNSHARE}, list {paths} in `service.{}.spared` if the fault need not act there", spec.table)
+    }
+
     /// A member's kernel says what the fault that is being carried out has found.
     pub fn hear_found(&mut self, slot: usize, found: Result<(), &str>) {
-        let of_format = self.waiver_of_format();
+        let (of_format, advice) = (self.waiver_of_format(), self.advice_on_sparing(slot));
         let Some(entry) = self.ledger.open_entry(self.members[slot].record.index) else { return };
         let fault = entry.fault.clone();
         match (found, &fault.action) {
@@ -217,11 +216,13 @@ impl World {
                 entry.meet(|need| need == Need::Answer, fault.at_ns);
                 self.note_find(slot);
             }
-            (Err(_), Action::Kill { .. } | Action::Restart { .. }) => entry.spare("what was not flushed to"),
-            (Err(_), Action::Wipe(_)) => entry.spare("what was written to"),
+            (Err(_), Action::Kill { .. } | Action::Restart { .. }) => entry.spare("what was not flushed to", &advice),
+            // Earlier formats owed it only if the member seemed to find that again.
+            (Err(_), Action::Wipe(_)) if self.plan.episode.predates(5) => {}
+            (Err(_), Action::Wipe(_)) => entry.spare("what was written to", &advice),
             (Err(_), Action::Corrupt(_)) if !entry.is_untouched() => {
                 if of_format.is_none() {
-                    entry.spare("the files of");
+                    entry.spare("the files of", UNSHARE);
                 }
             }
             (Err(why), action) => {
@@ -232,22 +233,6 @@ impl World {
                 self.note_idle(&fault, why);
             }
         }
-    }
-
-    pub(in super::super) fn hear_unwiped(&mut self, slot: usize, at_ns: u64) {
-        if self.verdict_ns().is_none_or(|verdict_ns| at_ns <= verdict_ns)
-            && let Some(mut entry) = self.ledger.wipes.remove(&self.members[slot].record.index)
-        {
-            entry.spare("what was written to");
-            self.ledger.entries.insert(0, entry);
-        }
-    }
-
-    /// What a member would owe if it had found what its `wipe` spared.
-    pub(super) fn debt_of_wipe(&self, member: u16) -> Option<Claim> {
-        let mut entry = self.ledger.wipes.get(&member)?.clone();
-        entry.spare("what was written to");
-        self.debt_of(&entry)
     }
 
     pub fn hear_delay(&mut self, slot: usize, delay: Delay) {
@@ -280,6 +265,7 @@ impl World {
 
     pub fn hear_disk_use(&mut self, slot: usize, request: DiskRequest, is_shared: bool, at_ns: u64) {
         let (of_format, has_verdict) = (self.waiver_of_format(), self.verdict_ns().is_some());
+        let advice = self.advice_on_sparing(slot);
         let (index, member) = (self.members[slot].record.index, &mut self.members[slot]);
         for entry in self.ledger.entries.iter_mut().filter(|entry| entry.is_of(index) && entry.awaits_requests()) {
             if !is_shared {
@@ -293,7 +279,7 @@ impl World {
                 && of_format.is_none()
                 && !has_verdict
             {
-                entry.spare("the requests for");
+                entry.spare("the requests for", &advice);
             }
         }
     }

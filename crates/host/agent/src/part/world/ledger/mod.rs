@@ -17,7 +17,10 @@ pub use faults::{Effect, Ledger};
 pub use needs::Need;
 pub use unfinished::UnfinishedFaults;
 
-use super::{Ending, Member, World};
+use super::{
+    Ending, Member, World,
+    life::{Author, Command, Life},
+};
 use lockstep_record::{
     AssertionKind, Cause, Outcome,
     pending::{Claim, Evidence},
@@ -81,22 +84,19 @@ impl World {
         unchecked.chain(self.debts_of_doubts()).chain(unfinished)
     }
 
-    /// A run in which nothing gives a verdict owes an assertion. Jobs give one by getting to their ends, and servers by
-    /// lasting for a `duration` of the user's own, or until a job ends them.
+    /// A run owes an assertion unless it has a verdict member, a test command, or a `duration` of the user's that it has lasted for.
     pub(super) fn debt_of_a_check(&self) -> Option<Claim> {
-        let (episode, mut members) = (&self.plan.episode, 0..self.lives.len() as u16);
-        let server = members.clone().find(|member| !self.has_done_a_job(*member))?;
-        let dead = members.find(|member| !self.has_done_a_job(*member) && !self.may_have_been_dismissed(*member));
-        let has_lasted = !self.services.has_ended_early || dead.is_none() || self.waiver_of_format().is_some();
-        if episode.members.iter().any(|it| it.verdict) || self.has_tests() || !episode.default_duration && has_lasted {
+        let (episode, is_early) = (&self.plan.episode, self.services.has_ended_early);
+        let has_lasted = !episode.default_duration && (!is_early || episode.predates(5));
+        if episode.members.iter().any(|it| it.verdict) || self.has_tests() || has_lasted || self.has_done_old_jobs() {
             return None;
         }
-        let checks = "give `verdict = true` to the service that runs the tests, add a test command or an assertion";
-        let why = match self.services.has_ended_early {
+        let checks = "name each service whose exit is the test with `--verdict SERVICE` (or `verdict = true`), \
+            add a test command or an assertion";
+        let why = match is_early {
             true => format!(
-                "nothing gave a verdict before every service had exited, and {} was no job that got to its own end: \
-                {checks}, or keep a server in the foreground and set `duration`",
-                self.plan.names[usize::from(dead.unwrap_or(server))]
+                "nothing gave a verdict before every service had exited: \
+                {checks}, or keep a server in the foreground and set `duration`"
             ),
             false => format!(
                 "nothing gave a verdict before the default `duration` was over: \
@@ -104,6 +104,15 @@ impl World {
             ),
         };
         Some(Claim { unless: Some(Evidence::Assertion), ..debt(Cause::Unchecked, why) })
+    }
+
+    /// Format 4 took the successes of services with no ports for a check.
+    fn has_done_old_jobs(&self) -> bool {
+        let is_done = |(member, life): (&lockstep_episode::Member, &Life)| {
+            life.command() == Command::Exited { code: 0, by: Author::Itself }
+                && !member.service.as_ref().is_some_and(|service| service.has_ports)
+        };
+        self.plan.episode.predates(5) && self.plan.episode.members.iter().zip(&self.lives).all(is_done)
     }
 
     /// What this part has seen that meets a debt of any.

@@ -37,7 +37,7 @@ impl World {
         let member = &episode.members[usize::from(index)];
         let Some(service) = &member.service else { return plain };
         let mount =
-            |Mount { path, volume, subpath, linked_subpath, remakes_subpath, options, read_only, copies_image }| {
+            |Mount { path, volume, subpath, remakes_subpath, options, read_only, copies_image, spared, .. }| {
                 let mut volumes = (0..).zip(&self.services.volumes);
                 let shared = volumes.find(|(_, (name, _))| Some(name) == volume.as_ref());
                 let shared = shared.map(|(volume, (name, sharers))| device::Sharing {
@@ -56,11 +56,12 @@ impl World {
                     shared,
                     others_parts,
                     subpath,
-                    linked_subpath,
                     remakes_subpath,
                     options,
                     read_only,
                     copies_image,
+                    // Format 4 took what was read there again for cached.
+                    is_spared: spared || read_only && episode.predates(5),
                 }
             };
         let mut mounts = Vec::from_iter(service.mounts.iter().cloned().map(mount));
@@ -87,6 +88,7 @@ impl World {
             absent: self.other_services(index).into_iter().filter(|other| self.is_absent(*other)).collect(),
             mounts,
             owners: service.owners.clone().into_iter().collect(),
+            followed_links: self.followed_links(member),
             read_only: service.read_only,
             resolver: service.resolver.iter().map(|line| line.clone() + "\n").collect(),
             sysctls: service.sysctls.iter().map(|(name, value)| (name.replace('.', "/"), value.clone())).collect(),
@@ -106,7 +108,7 @@ impl World {
 
 /// The parts of a volume that these mounts show. If a boot has no room for them, all of it counts.
 fn parts<'a>(mounts: impl Iterator<Item = &'a Mount>, room_bytes: usize) -> Vec<String> {
-    let parts = BTreeSet::from_iter(mounts.flat_map(Mount::subpaths).map(|subpath| plain_path(subpath)));
+    let parts = BTreeSet::from_iter(mounts.map(|mount| plain_path(&mount.subpath)));
     let fit = parts.iter().map(String::len).sum::<usize>() <= room_bytes;
     if fit { parts.into_iter().collect() } else { vec!["/".to_owned()] }
 }

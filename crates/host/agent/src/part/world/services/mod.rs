@@ -4,6 +4,7 @@
 
 mod boot;
 mod crash_loop;
+mod links;
 mod names;
 mod quiet;
 mod recovery;
@@ -17,7 +18,7 @@ use super::{
     life::{Author, Event},
 };
 use lockstep_device::{NEVER, ToGuest, service::News};
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, Mount};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -27,6 +28,8 @@ pub struct Services {
     states: Vec<starting::State>,
     /// Each shared volume's name and members. Its place is its number.
     volumes: Vec<(String, Vec<u16>)>,
+    /// Of those that were followed to find mounts.
+    changed_links: BTreeSet<String>,
     setup: setup::Setup,
     tests: templates::Tests,
     quiet: quiet::Quiet,
@@ -54,6 +57,10 @@ impl Services {
         !self.states.is_empty()
     }
 
+    pub fn shares(&self, mount: &Mount) -> bool {
+        self.volumes.iter().any(|(name, _)| Some(name) == mount.volume.as_ref())
+    }
+
     pub fn are_possible(&self, episode: &Episode, now_ns: u64) -> bool {
         let new = Self::new(episode);
         (self.states.len(), &self.volumes) == (new.states.len(), &new.volumes)
@@ -73,9 +80,6 @@ impl World {
     pub fn spread_news(&mut self, slot: usize, at_ns: u64, news: News) -> Vec<StopReason> {
         if let News::Doubt(doubt, holds) = news {
             self.hear_doubt(slot, doubt, holds, at_ns);
-            return Vec::new();
-        } else if news == News::Unwiped {
-            self.hear_unwiped(slot, at_ns);
             return Vec::new();
         } else if !self.services.are_used()
             && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_) | News::Cut { .. })
@@ -107,6 +111,7 @@ impl World {
                 }
             }
             _ if !self.services.are_used() => {}
+            News::LinkChanged(ref link) => self.note_changed_link(member, link),
             News::SetupComplete => self.complete_setup(now_ns),
             News::Quiet(lasting_ns) => self.services.quiet.extend_to(now_ns.saturating_add(lasting_ns)),
             News::Tests(ref names) => self.services.tests.add(member, names),

@@ -2,7 +2,7 @@
 
 use super::{
     super::{
-        life::{Author, Command, Event, Life},
+        life::{Command, Event, Life},
         verdict::Failure,
     },
     World,
@@ -29,11 +29,6 @@ pub struct State {
     restarts: u32,
     backoff_ns: u64,
     pub errors: Errors,
-    /// Its command last ended as a server does.
-    is_no_job: bool,
-    was_reached: bool,
-    /// When the last run of its command that has ended began and did so.
-    ran_ns: [u64; 2],
     /// The services that it waits for no longer.
     met: BTreeSet<String>,
 }
@@ -47,9 +42,6 @@ impl Default for State {
             restarts: 0,
             backoff_ns: 0,
             errors: Errors::default(),
-            is_no_job: false,
-            was_reached: false,
-            ran_ns: [0; 2],
             met: BTreeSet::new(),
         }
     }
@@ -98,12 +90,7 @@ impl World {
         }
         let (state, name) = (&mut self.services.states[usize::from(member)], &self.plan.names[usize::from(member)]);
         match *news {
-            News::Started { is_checked } => {
-                (state.has_started, state.is_checked, state.is_no_job, state.was_reached) =
-                    (true, is_checked, false, false)
-            }
-            News::NoJob => state.is_no_job = true,
-            News::Reached => state.was_reached = true,
+            News::Started { is_checked } => (state.has_started, state.is_checked) = (true, is_checked),
             News::HookFailed(code) => {
                 self.fail_everywhere(member, now_ns, format!("a post_start hook of {name} exited with {code}"))
             }
@@ -127,7 +114,6 @@ impl World {
         let (restarts, may_crash) =
             (self.will_restart(member, code), self.plan.episode.members[usize::from(member)].may_crash);
         let state = self.services.states.get_mut(usize::from(member))?;
-        state.ran_ns = [since_ns, now_ns];
         state.errors.note_time(&self.lives[usize::from(member)], now_ns);
         if code == 0 && !by_fault {
             state.errors.note_success();
@@ -159,24 +145,6 @@ impl World {
     pub(in super::super) fn has_started(&self, member: u16, now_ns: u64) -> bool {
         let is_confirmed = |state: &State| state.has_started || state.restarts > 0;
         self.life(member).has_launched(now_ns) && self.services.states.get(usize::from(member)).is_none_or(is_confirmed)
-    }
-
-    /// Whether a member's command was a job, and has got to its own end.
-    pub(in super::super) fn has_done_a_job(&self, member: u16) -> bool {
-        let service = &self.plan.episode.members[usize::from(member)].service;
-        self.life(member).command() == Command::Exited { code: 0, by: Author::Itself }
-            && self.services.states.get(usize::from(member)).is_some_and(|state| !state.is_no_job)
-            && !service.as_ref().is_some_and(|service| service.has_ports)
-    }
-
-    /// Whether a member that is no job was meant to end: others wait for that, or a job that ran beside it may have asked.
-    pub(in super::super) fn may_have_been_dismissed(&self, member: u16) -> bool {
-        let (states, name) = (&self.services.states, &self.plan.names[usize::from(member)]);
-        let Some(own) = states.get(usize::from(member)) else { return false };
-        let mut conditions = self.plan.episode.members.iter().flat_map(|other| other.dependencies());
-        let is_awaited = conditions.any(|(other, readiness)| other == name && *readiness == Readiness::Completed);
-        let mut jobs = (0..).zip(states).filter(|(job, _)| self.has_done_a_job(*job));
-        jobs.any(|(_, job)| is_awaited || own.was_reached && job.ran_ns[1] > own.ran_ns[0])
     }
 
     /// The first that may yet start, unless a fault holds it.

@@ -1,0 +1,184 @@
+//! What a Compose run cannot know, the user declares. Until then its verdict is the cautious one.
+
+use super::service;
+use crate::support::{Farm, Scratch, TWO_HOSTS};
+use serde_json::{Value, json};
+
+impl Scratch {
+    /// Runs `e.toml` with these keys, on two hosts.
+    #[track_caller]
+    fn gives(&self, keys: &str, outcome: &str, words: &str) -> &Self {
+        self.write("e.toml", format!("compose = 'c.yaml'\ncomputing = 'free'\nseed = 1\nfork_at = '0s'\n{keys}"));
+        self.with_images(&[&["run", "e.toml"], TWO_HOSTS].concat());
+        self.has_ended(outcome, words)
+    }
+
+    #[track_caller]
+    fn has_ended(&self, outcome: &str, words: &str) -> &Self {
+        let report = self.report("e");
+        let reason = report["reason"].as_str().unwrap_or_default();
+        assert!(report["outcome"] == outcome && reason.contains(words), "{} {reason}", report["outcome"]);
+        self
+    }
+
+    /// Runs the last run's episode again, as if 0ff946fc had spelled it out.
+    fn run_in_format_4(&self) -> &Self {
+        let episode: lockstep_episode::Episode = serde_json::from_str(&self.read("out/e/episode.json")).unwrap();
+        let text = lockstep_episode::Episode { upgraded_from: Some(4), ..episode }.to_toml();
+        self.shell("rm -rf old; mv out/e old");
+        let said = self.write("old/stored.toml", text).lockstep(&["run", "old/stored.toml", "--hosts", "2"]).stderr;
+        assert!(self.path("out/e").exists(), "{said}");
+        self
+    }
+}
+
+fn after(job: &str, volumes: &[&str]) -> Value {
+    json!({"volumes": volumes, "depends_on": {job: {"condition": "service_completed_successfully"}}})
+}
+
+#[test]
+fn a_server_that_exits_at_once_passes_no_duration_and_a_job_needs_the_flag() {
+    let scratch = Scratch::new();
+    let job = service("while sleep 1; do :; done & sleep 5.5", json!({}));
+    scratch.compose(json!({"services": {"web": service("httpd --help", json!({})), "job": job}}));
+    scratch.gives("duration = '5m'", "incomplete", "`--verdict SERVICE`").run_in_format_4().has_ended("pass", "");
+    scratch.gives("", "incomplete", "`--verdict SERVICE`").run_in_format_4().has_ended("pass", "");
+    scratch.with_images(&["run", "c.yaml", "--verdict", "job"]).exits(0);
+    let said = scratch.lockstep(&["check", "c.yaml", "--verdict", "jobs"]).exits(2).stderr;
+    assert!(said.contains("there is no service `jobs`") && said.contains("`job`"), "{said}");
+}
+
+#[test]
+fn the_flag_and_the_key_of_a_verdict_give_the_same_episode() {
+    let scratch = Scratch::new();
+    scratch.write("c.yaml", "services: {db: {image: box}, tests: {image: box, scale: 2}}");
+    let episode = |key: &str, flags: &[&str]| {
+        scratch.write("e.toml", format!("compose = 'c.yaml'\nservice.tests.cpus = 2\n{key}"));
+        scratch.lockstep(&[&["check", "e.toml", "--json"], flags].concat()).json()
+    };
+    assert_eq!(episode("", &["--verdict", "tests"]), episode("service.tests.verdict = true", &[]));
+}
+
+#[test]
+fn each_fault_needs_the_key_for_a_shared_volume_and_a_stored_episode_owes_what_it_did() {
+    let script = "cat /conf; echo 1 > /own; sync; sleep 4; echo up >> /logs/db; echo 3 > /proc/sys/vm/drop_caches
+                  cat /own || :; tail -c 2 /conf; sleep 1d";
+    let db = service(script, json!({"volumes": ["./d/conf:/conf:ro", "./d/logs:/logs"]}));
+    let scratch = Scratch::new();
+    scratch.write("d/conf", "settings\n").write("d/logs/db", "");
+    scratch.compose(json!({"services": {"db": db, "tests": service("sleep 9", json!({"volumes": ["./d:/d"]}))}}));
+    for (fault, needed, other, in_format_4) in [
+        ("at = '2s', disk = {member = 'db', read = '1ms'}", "/conf", "/logs", "pass"),
+        ("at = '6s', wipe = 'db'", "/logs", "/conf", "pass"),
+        ("at = '6s', restart = 'db'", "/logs", "/conf", "incomplete"),
+    ] {
+        let keys =
+            |spared| format!("service.tests.verdict = true\nservice.db.spared = ['{spared}']\nfault = [{{{fault}}}]");
+        scratch.gives(&keys(needed), "pass", "");
+        scratch.gives(&keys(other), "incomplete", &format!("list {needed} in `service.db.spared`"));
+        scratch.run_in_format_4().has_ended(in_format_4, "");
+    }
+}
+
+#[test]
+fn a_start_after_any_link_on_the_way_has_changed_neither_passes_nor_fails() {
+    let scratch = Scratch::new();
+    scratch.write("d/r1/c", "good").write("d/r2/c", "broken").write("far/c", "good");
+    scratch
+        .shell("mkdir d/in; ln -s $PWD/d/r1 d/absolute; ln -s ../far d/out; ln -s ../r1 d/in/near; ln -s d/out first");
+    for (path, change, link) in [
+        ("d/absolute", "ln -sfn r2 absolute", "d/absolute"),
+        ("d/absolute/missing", "ln -sfn r2 absolute", "d/absolute"),
+        ("first", "ln -sfn r2 out", "d/out"),
+        ("d/in/near", "mv in gone", "d/in/near"),
+    ] {
+        let app = service("[ ! -e /app/c ] || grep good /app/c", after("deploy", &[&format!("./{path}:/app")]));
+        let changed = format!("the link {link} had changed when app started");
+        for (change, outcome, words) in
+            [(change, "incomplete", &changed[..]), ("touch new in/new; mv r2 r3", "pass", "")]
+        {
+            let deploy = service(&format!("sleep 1; cd /d; {change}"), json!({"volumes": ["./d:/d"]}));
+            scratch.compose(json!({"services": {"deploy": deploy, "app": app}}));
+            scratch.gives("service.app.verdict = true", outcome, words);
+        }
+    }
+    // Docker too leaves a service that runs with the old target.
+    let app = service("sleep 5; grep good /app/c", json!({"volumes": ["./d/out:/app"]}));
+    let deploy = service("sleep 1; ln -sfn r2 /d/out", json!({"volumes": ["./d:/d"]}));
+    scratch.compose(json!({"services": {"deploy": deploy, "app": app}})).gives(
+        "service.app.verdict = true",
+        "pass",
+        "",
+    );
+    for fault in ["restart", "relaunch"] {
+        let keys = format!("service.app.verdict = true\nfault = [{{at = '3s', {fault} = 'app'}}]");
+        scratch.gives(&keys, "incomplete", "the link d/out had changed");
+    }
+}
+
+#[test]
+fn the_places_of_a_services_mounts_show_in_a_shared_volume_only_from_its_start() {
+    let scratch = Scratch::new();
+    scratch.write("conf", "own\n");
+    let mounts = ["v:/v", "./conf:/v/conf", "/v/modules", "./conf:/v/deep/er/conf"];
+    let app =
+        service("cat /v/conf /v/deep/er/conf; ls /v/modules; touch /v/deep/new; sleep 1d", after("init", &mounts));
+    let look = service("sleep 5; cd /v; echo $(find * | sort)", json!({"volumes": ["v:/v:ro"]}));
+    for (script, seen) in [
+        ("true", "conf deep deep/er deep/er/conf deep/new modules\n"),
+        (
+            "mkdir modules deep; touch conf modules/hidden",
+            "conf deep deep/er deep/er/conf deep/new modules modules/hidden\n",
+        ),
+    ] {
+        let init = service(&format!("sleep 1; cd /v; ls; {script}"), json!({"volumes": ["v:/v"]}));
+        scratch.compose(json!({"services": {"init": init, "app": app, "look": look}, "volumes": {"v": null}}));
+        for fault in ["", "{at = '500ms', restart = 'app', optional = true}"] {
+            scratch.gives(&format!("service.look.verdict = true\nfault = [{fault}]"), "pass", "");
+            assert_eq!(["init", "app", "look"].map(|name| scratch.stdout("e", name)), ["", "own\nown\n", seen]);
+        }
+    }
+}
+
+#[test]
+fn making_the_place_of_a_mount_is_no_change_of_its_service() {
+    let scratch = Scratch::new();
+    let app = service("sleep 1d", after("init", &["v:/v", "/v/deep/own"]));
+    let init = service("sleep 1", json!({"volumes": ["v:/v"]}));
+    scratch.compose(json!({"services": {"init": init, "app": app}, "volumes": {"v": null}}));
+    scratch.gives("duration = '9s'\nfault = [{at = '2s', restart = 'app'}, {at = '3s', wipe = 'app'}]", "pass", "");
+}
+
+#[test]
+fn a_waiting_service_has_its_own_mounts_in_a_shared_volume() {
+    let farm = Farm::up(1);
+    let (top, check) = ("v:/opt/antithesis", "t/main/singleton_driver_x");
+    let app = service(
+        "cat /opt/antithesis/own/kept || :; sleep 1d",
+        after("init", &[top, "./t:/opt/antithesis/test/v1", "/opt/antithesis/own"]),
+    );
+    let init = service(&format!("{}; sleep 20", super::SETUP), json!({"volumes": ["v:/v"]}));
+    farm.write(check, "#!/bin/sh\nsleep 9; false").shell(&format!("chmod +x {check}"));
+    farm.compose(json!({"services": {"init": init, "app": app}, "volumes": {"v": null}}));
+    farm.write("e.toml", "compose = 'c.yaml'\nduration = '1m'").with_images(&["run", "e.toml"]).exits(1);
+    farm.has_ended("fail", "singleton_driver_x of app exited with 1");
+
+    let id = farm.with_images(&["start", "c.yaml", "--until", "5s"]).ok();
+    let exec = |member, script| farm.lockstep(&["exec", &id, member, "--", "sh", "-ec", script]).ok();
+    assert_eq!(exec("app", "cd /opt/antithesis; echo 1 > own/kept; touch test/lost || echo $(ls)"), "own test");
+    assert_eq!(exec("init", "ls /v"), "");
+    farm.lockstep(&["resume", &id, "--until", "20.5s"]);
+    assert!(farm.lockstep(&["logs", &id, "app"]).ok().lines().any(|line| line.ends_with('1')));
+}
+
+#[test]
+fn results_of_another_owner_in_a_mounted_folder_do_not_change_a_batch() {
+    let farm = Farm::up(1);
+    farm.compose(json!({"services": {"t": service("true", json!({"volumes": ["./project:/app"]}))}}));
+    // Only root, or a user with two groups, can give it other owners than the results will have.
+    farm.shell("mkdir project; chown 65534 project || chgrp $(id -G | awk '{print $NF}') project; touch project/own");
+    for _ in 0..2 {
+        let flags = ["--verdict", "t", "--batch", "n", "--out", "project/out", "--junit", "project/r.xml"];
+        farm.with_images(&[&["run", "c.yaml"][..], &flags].concat()).exits(0);
+    }
+}
