@@ -62,9 +62,11 @@ def test_a_compose_file_gets_the_calls_variables_and_images(
     Path("images/box/bin").mkdir(parents=True)
     shutil.copy("/bin/busybox", "images/box/bin/test")
     Path("c.yaml").write_text('services: {app: {image: box, command: [/bin/test, "${KIND:-sound}", "=", sound]}}')
+    assert [it.outcome for it in lockstep_farm.run("c.yaml", out="out", images="images").values()] == ["incomplete"]
     for kind, outcome in [("sound", "pass"), ("broken", "fail")]:
         monkeypatch.setenv("KIND", kind)
-        assert [it.outcome for it in lockstep_farm.run("c.yaml", out="out", images="images").values()] == [outcome]
+        reports = lockstep_farm.run("c.yaml", out="out", images="images", verdict=["app"])
+        assert [it.outcome for it in reports.values()] == [outcome]
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])

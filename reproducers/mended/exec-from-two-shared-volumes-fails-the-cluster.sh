@@ -14,7 +14,7 @@ services:
   a: {image: box, volumes: ["./app:/v", "./lib:/l"], command: "sh -ec 'seq 500 | xargs -P3 -n1 /v/tool; touch /v/done'"}
   b: {image: box, volumes: ["./app:/v", "./lib:/l"], command: "sh -c 'for d in v l; do while [ ! -e /v/done ]; do cd /\$\$d; $look > /dev/null; usleep 500; done & done; wait'"}
 END
-timeout 90 "$LOCKSTEP_BIN" run c.yaml --images images > log 2>&1; code=$?; cat log
+timeout 90 "$LOCKSTEP_BIN" run c.yaml --verdict a --verdict b --images images > log 2>&1; code=$?; cat log
 [ $code = 0 ] && { echo right; exit 0; }
 grep -q CLUSTER-FAILED log && { echo "BUG: the cluster failed"; exit 1; }
 exit 2

@@ -26,7 +26,7 @@ for name in db app; do
 done
 echo "[${list#,}]" > a/manifest.json; tar -C a -cf images/images-$pin.tar .
 echo "services: {db: {image: 'db:7@sha256:$pin', command: 'true'}}" > c.yaml
-run c.yaml
+run c.yaml --verdict db
 grep -q "put $pin in its file's name" log && { echo "BUG: it asks for the name that the file has"; exit 1; }
 [ $code = 0 ] || cannot "another end"
 echo "right: it ran"

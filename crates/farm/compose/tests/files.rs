@@ -152,14 +152,16 @@ fn version_3_had_a_link_as_an_alias_of_its_target() {
 }
 
 #[test]
-fn only_a_tag_takes_ports_away() {
+fn ports_change_nothing_and_a_tag_may_take_them_away() {
     let folder = tempfile::tempdir().unwrap();
     let files = ["a.yaml", "b.yaml"].map(|name| folder.path().join(name));
+    let read = |first: &str, second: &str| {
+        fs::write(&files[0], format!("services: {{a: {{image: x, {first}}}}}")).unwrap();
+        fs::write(&files[1], format!("services: {{a: {{{second}}}}}")).unwrap();
+        lockstep_compose::read(&ComposeProject { files: files.to_vec(), ..Default::default() }).unwrap().members
+    };
     for (key, tag) in [("ports", ""), ("expose", ""), ("ports", "!reset"), ("expose", "!override")] {
-        fs::write(&files[0], format!("services: {{a: {{image: x, {key}: [80]}}}}")).unwrap();
-        fs::write(&files[1], format!("services: {{a: {{{key}: {tag} []}}}}")).unwrap();
-        let project = lockstep_compose::read(&ComposeProject { files: files.to_vec(), ..Default::default() }).unwrap();
-        assert_eq!(project.members[0].service.as_ref().unwrap().has_ports, tag.is_empty(), "{key}: {tag}");
+        assert_eq!(read(&format!("{key}: [80]"), &format!("{key}: {tag} []")), read("", ""), "{key}: {tag}");
     }
 }
 

@@ -18,7 +18,7 @@ fn as_in_one_kernel(case: &str) -> usize {
     let [together, apart] = layouts.map(|services| {
         scratch
             .compose(json!({"services": services, "volumes": {"one": null, "other": null}}))
-            .passes_anywhere("c.yaml");
+            .jobs_pass_anywhere("c.yaml");
         scratch.shell("sort out/c/?.stdout")
     });
     assert_eq!(together, apart);

@@ -53,6 +53,14 @@ impl Scratch {
     }
 }
 
+/// The keys that let these services give the verdict.
+fn judged_by(services: &[&str]) -> String {
+    String::from_iter(services.iter().map(|name| format!("service.{name}.verdict = true\n")))
+}
+
+const NO_VERDICT: &str = "before every service had exited: name each service whose exit is the test with `--verdict";
+const SPARED: &str = "\nservice.db.spared = ['/v']";
+
 /// `db` is healthy after 30 s, and these keys wait for that.
 fn slow_db() -> (Value, Value) {
     let waits = json!({"depends_on": {"db": {"condition": "service_healthy"}}});
@@ -134,7 +142,7 @@ fn the_default_duration_alone_is_no_test() {
     scratch.ends("", "incomplete", "nothing gave a verdict").ends("duration = '2m'", "pass", "");
     scratch.with_images(&["run", "c.yaml", "--duration", "2m"]).exits(0);
     with(&format!("echo '{line}' > /run/lockstep/assertions; sleep 1d")).ends("", "pass", "");
-    with("sleep 60").ends("", "pass", "");
+    with("sleep 60").ends("", "incomplete", NO_VERDICT).ends(&judged_by(&["b"]), "pass", "");
 }
 
 #[test]
@@ -239,8 +247,8 @@ fn a_misplaced_command_is_owed_beside_a_sound_template_but_its_sources_are_not()
 }
 
 #[test]
-fn only_jobs_give_a_verdict_by_their_exits() {
-    let (job, no_job) = (service("sleep 9", json!({})), "db was no job");
+fn only_verdict_services_give_a_verdict_by_their_exits() {
+    let job = service("sleep 9", json!({}));
     let signal = |at, name| format!("{{at = '{at}s', signal = {{member = 'db', process = 'sh', signal = '{name}'}}}}");
     let hang_up = format!("fork_at = '0s'\nfault = [{}]", signal(1, "HUP"));
     let daemon = service("sleep 1d &", json!({}));
@@ -251,11 +259,13 @@ fn only_jobs_give_a_verdict_by_their_exits() {
         (service("false", json!({})), "service.db.may_crash = true"),
         (service("trap 'exit 0' HUP; while sleep 1; do :; done", json!({})), &hang_up),
     ] {
-        project(json!({"db": db, "job": job}), &[]).ends(keys, "incomplete", no_job);
+        project(json!({"db": db, "job": job}), &[]).ends(keys, "incomplete", NO_VERDICT);
     }
-    project(json!({"db": daemon, "other": daemon}), &[]).ends("duration = '1m'", "incomplete", no_job);
+    project(json!({"db": daemon, "other": daemon}), &[]).ends("duration = '1m'", "incomplete", NO_VERDICT);
     let paused = format!("fork_at = '0s'\nfault = [{}, {}]", signal(1, "STOP"), signal(2, "CONT"));
-    project(json!({"db": service("sleep 5 & wait", json!({})), "job": job}), &[]).ends(&paused, "pass", "");
+    project(json!({"db": service("sleep 5 & wait", json!({})), "job": job}), &[])
+        .ends(&paused, "incomplete", NO_VERDICT)
+        .ends(&(judged_by(&["db", "job"]) + &paused), "pass", "");
 }
 
 #[test]
@@ -343,12 +353,14 @@ fn sendfile_mkdir_and_fallocate_are_requests_for_a_shared_volume() {
 }
 
 #[test]
-fn a_shared_file_that_a_cache_would_have_evades_no_fault() {
+fn a_shared_file_that_a_cache_would_have_evades_a_fault_unless_it_is_spared() {
     let script = "cat /v/x; sleep 9; cat /v/x; wc /v/x; echo > /own; sync /own; sleep 1d";
     let other = service("sleep 1d", json!({"volumes": ["./v:/v"]}));
     let scratch = project(json!({"db": setting_up(script, json!({"volumes": ["./v:/v:ro"]})), "other": other}), &[]);
     let stall = "{at = '5s', disk = {member = 'db', stall = true}}";
-    scratch.write("v/x", "1").ends(&format!("duration = '20s'\nfault = [{stall}]"), "pass", "").ends(
+    let stalled = format!("duration = '20s'\nfault = [{stall}]");
+    scratch.write("v/x", "1").ends(&stalled, "incomplete", "list /v in `service.db.spared`");
+    scratch.ends(&(stalled + SPARED), "pass", "").ends(
         &format!("duration = '30s'\nfault = [{stall}, {{at = '6s', restart = 'db'}}]"),
         "incomplete",
         "requests for a shared volume",
@@ -389,7 +401,7 @@ fn a_subpath_follows_links_within_its_shared_volume() {
             "tmpfs": "/site/t",
             "read_only": true,
         });
-        project(json!({"deploy": deploy, "web": service("cat /site/f; stat -fc %T /site/t | grep tmpfs; ! touch /x", keys)}), &[]).ends("", outcome, words);
+        project(json!({"deploy": deploy, "web": service("cat /site/f; stat -fc %T /site/t | grep tmpfs; ! touch /x", keys)}), &[]).ends(&judged_by(&["web"]), outcome, words);
     }
 }
 
@@ -450,71 +462,80 @@ fn a_file_is_heard_that_another_service_has_renamed() {
 }
 
 #[test]
-fn a_server_that_its_health_check_ends_is_no_job() {
+fn a_server_that_its_health_check_ends_gives_no_verdict() {
     let check = json!({"healthcheck": {"test": "test -e /ok || kill 1", "interval": "2s"}});
     let db = service("trap 'exit 0' TERM; touch /ok; sleep 3; rm /ok; while :; do sleep 5; done", check);
-    project(json!({"db": db, "job": service("true", json!({}))}), &[]).ends("", "incomplete", "db was no job");
+    project(json!({"db": db, "job": service("true", json!({}))}), &[]).ends("", "incomplete", NO_VERDICT);
 }
 
 #[test]
-fn a_job_excuses_a_servers_early_end_only_if_it_may_have_asked_for_that() {
+fn a_job_excuses_a_servers_early_end_only_if_it_gives_the_verdict() {
     let port = json!({"expose": [80], "volumes": ["v:/v"]});
     let after = json!({"expose": [80], "depends_on": {"job": {"condition": "service_completed_successfully"}}});
-    for (job, db, outcome) in [
-        ("true", service("sleep 5", after), "incomplete"),
-        ("touch /v/x; sleep 5; nc db 80 || true", service("true", port.clone()), "incomplete"),
-        ("sleep 5; nc db 80", service("nc -l -p 80", port.clone()), "pass"),
-        ("sleep 5; touch /v/stop", service("until [ -e /v/stop ]; do sleep 1; done", port), "pass"),
+    for (job, db, has_asked) in [
+        ("true", service("sleep 5", after), false),
+        ("touch /v/x; sleep 5; nc db 80 || true", service("true", port.clone()), false),
+        ("sleep 5; nc db 80", service("nc -l -p 80", port.clone()), true),
+        ("sleep 5; touch /v/stop", service("until [ -e /v/stop ]; do sleep 1; done", port), true),
     ] {
-        let (job, words) =
-            (service(job, json!({"volumes": ["v:/v"]})), if outcome == "pass" { "" } else { "db was no job" });
-        project(json!({"db": db, "job": job}), &[]).ends("duration = '1m'", outcome, words);
+        let scratch = project(json!({"db": db, "job": service(job, json!({"volumes": ["v:/v"]}))}), &[]);
+        scratch.ends("duration = '1m'", "incomplete", NO_VERDICT);
+        if has_asked {
+            scratch.ends(&judged_by(&["db", "job"]), "pass", "");
+        }
     }
 }
 
 #[test]
-fn a_job_may_leave_a_helper_behind_but_no_server() {
+fn a_job_that_leaves_anything_behind_passes_only_as_a_verdict_service() {
     let jobs = [
         "(sleep 60; kill $$) & sleep 0.1; kill $!",
         "(trap 'sleep 9' TERM; nc -l -p 80 & wait) & sleep 2; kill $!",
         "echo last | (sleep 1; cat) & sleep 0.1",
     ];
     let services = (0..).zip(jobs).map(|(nth, script)| (format!("job{nth}"), service(script, json!({}))));
-    project(services.collect(), &[]).ends("", "pass", "");
+    project(services.collect(), &[]).ends("", "incomplete", NO_VERDICT).ends(
+        &judged_by(&["job0", "job1", "job2"]),
+        "pass",
+        "",
+    );
     for script in ["nc -l -p 80 & sleep 5", "setsid sleep 1d & sleep 5", "while sleep 1; do :; done & sleep 5"] {
         let services = json!({"db": service(script, json!({})), "job": service("true", json!({}))});
-        project(services, &[]).ends("", "incomplete", "db was no job");
+        project(services, &[]).ends("", "incomplete", NO_VERDICT).ends(&judged_by(&["db"]), "pass", "");
     }
 }
 
 #[test]
-fn a_wipe_is_owed_only_if_its_member_finds_again_what_it_had_shared() {
-    for (script, outcome, words) in [
-        ("mkdir -p /v/logs; echo up >> /v/logs/db; echo 1 > /v/ready; cat /v/ready", "pass", ""),
-        ("echo 1 >> /v/rows; cat /v/rows", "incomplete", "what was written to a shared volume"),
-        ("[ -e /v/done ] || touch /v/done", "incomplete", "what was written to a shared volume"),
-        ("[ -d /v/d ] || mkdir /v/d; echo >> /v/d/x", "incomplete", "what was written to a shared volume"),
-        ("/bin/mkdir /v/d || :; echo >> /v/d/x; ls /", "incomplete", "what was written to a shared volume"),
-        ("echo /v/*; echo > /v/x", "incomplete", "what was written to a shared volume"),
+fn a_wipe_is_owed_once_its_member_has_changed_a_shared_volume_that_is_not_spared() {
+    for script in [
+        "mkdir -p /v/logs; echo up >> /v/logs/db; echo 1 > /v/ready; cat /v/ready",
+        "echo 1 >> /v/rows; cat /v/rows",
+        "[ -e /v/done ] || touch /v/done",
+        "[ -d /v/d ] || mkdir /v/d; echo >> /v/d/x",
+        "/bin/mkdir /v/d || :; echo >> /v/d/x; ls /",
+        "echo /v/*; echo > /v/x",
     ] {
-        sharing(&format!("touch /own; {script}")).ends(&after_5s("wipe = 'db'"), outcome, words);
+        is_wiped_only_if_spared(&sharing(&format!("touch /own; {script}")));
     }
 }
 
+#[track_caller]
+fn is_wiped_only_if_spared(scratch: &Scratch) {
+    let words = "what was written to a shared volume: let only this service mount that, list /v in `service.db.spared`";
+    scratch.ends(&after_5s("wipe = 'db'"), "incomplete", words).ends(&(after_5s("wipe = 'db'") + SPARED), "pass", "");
+}
+
 #[test]
-fn a_wipe_is_owed_if_mkdir_meets_a_spared_folder_and_nobody_asks_what_that_is() {
+fn a_wipe_is_owed_for_a_shared_folder_whatever_follows_its_mkdir() {
     let db = service("touch /own; exec /db", json!({"volumes": ["v:/v"]}));
     let scratch = project(json!({"db": db, "backup": setting_up("sleep 1d", json!({"volumes": ["v:/v:ro"]}))}), &[]);
-    for (then, outcome, words) in [
-        ("", "incomplete", "what was written to a shared volume"),
-        (r#"chdir("/v/d");"#, "incomplete", "what was written to a shared volume"),
-        (r#"chmod("/v/d", 0700);"#, "pass", ""),
-        (r#"chdir("/v/d"); mkdir("e", 0700); stat("e", &status);"#, "pass", ""),
-    ] {
+    for then in
+        ["", r#"chdir("/v/d");"#, r#"chmod("/v/d", 0700);"#, r#"chdir("/v/d"); mkdir("e", 0700); stat("e", &status);"#]
+    {
         let main = format!(r#"int main() {{ struct stat status; mkdir("/v/d", 0700); {then} pause(); }}"#);
         scratch.write("db.c", format!("#include <sys/stat.h>\n#include <unistd.h>\n{main}"));
         scratch.shell("cc -static -o images/box/db db.c");
-        scratch.ends(&after_5s("wipe = 'db'"), outcome, words);
+        is_wiped_only_if_spared(&scratch);
     }
 }
 
@@ -564,11 +585,12 @@ fn a_service_that_has_recovered_may_exit_after_the_verdict() {
 
 #[test]
 fn a_mount_that_has_moved_is_made_again_at_each_start() {
-    let job = setting_up("sleep 1; mv /v/app /v/first", json!({"volumes": ["v:/v"]}));
+    let job = setting_up("sleep 1; mv /v/app /v/first", json!({"volumes": ["./v:/v"]}));
     let after_job = json!({"job": {"condition": "service_completed_successfully"}});
-    let keys = json!({"volumes": ["v:/v", "./own:/v/app/own"], "depends_on": after_job, "restart": "always"});
+    let keys = json!({"volumes": ["./v:/v", "./own:/v/app/own"], "depends_on": after_job, "restart": "always"});
     let app = service("cat /v/app/own; [ -e /v/old ] && exec sleep 1d; mv /v/app /v/old", keys);
     let scratch = project(json!({"job": job, "app": app}), &[]);
+    scratch.shell("mkdir -p v/app");
     assert_eq!(scratch.write("own", "own\n").ends("duration = '9s'", "pass", "").stdout("e", "app"), "own\nown\n");
 }
 
@@ -716,7 +738,7 @@ fn a_container_that_starts_again_knows_who_has_stopped_since_its_boot() {
 }
 
 #[test]
-fn a_start_follows_a_link_of_this_machines_as_a_job_has_left_it() {
+fn a_start_after_a_job_has_changed_a_link_of_this_machines_is_incomplete() {
     let scratch = project(json!({}), &[]);
     scratch
         .write("d/r1/c", "old")
@@ -725,18 +747,21 @@ fn a_start_follows_a_link_of_this_machines_as_a_job_has_left_it() {
     let after = json!({"job": {"condition": "service_completed_successfully"}});
     let check = "test $(cat /far/c) = old; echo $(cat /app/*)";
     let app = service(check, json!({"volumes": ["./d/now:/app", "./d/far:/far"], "depends_on": after}));
-    for (script, seen) in [
-        ("true", Some("old\n")),
-        ("ln -sfn r2 latest", Some("new\n")),
-        ("rm now; mv r2 now", Some("new\n")),
-        ("rm now", Some("\n")),
-        ("ln -sfn r3 now", None),
+    for (script, link) in [
+        ("true", None),
+        ("ln -sfn r2 latest", Some("latest")),
+        ("rm now; mv r2 now", Some("now")),
+        ("rm now", Some("now")),
+        ("ln -sfn r3 now", Some("now")),
     ] {
         let job = service(&format!("sleep 1; cd /d; {script}"), json!({"volumes": ["./d:/d"]}));
         scratch.compose(json!({"services": {"job": job, "app": app}}));
-        match seen {
-            Some(seen) => assert_eq!(scratch.ends("", "pass", "").stdout("e", "app"), seen, "{script}"),
-            None => drop(scratch.ends("", "fail", "app ")),
+        let keys = judged_by(&["app"]);
+        match link {
+            None => assert_eq!(scratch.ends(&keys, "pass", "").stdout("e", "app"), "old\n"),
+            Some(link) => {
+                _ = scratch.ends(&keys, "incomplete", &format!("the link d/{link} had changed when app started"))
+            }
         }
     }
 }
@@ -748,7 +773,7 @@ fn a_link_of_this_machines_that_stays_as_it_was_rules_out_no_mapping() {
     let scratch = project(json!({"mapper": mapper, "app": app}), &[]);
     scratch.write("d/f", "1").write("d/r1/c", "").write("map.c", MAPPER);
     scratch.shell("ln -s r1 d/now; cc -static -o images/box/map map.c");
-    scratch.ends("", "pass", "");
+    scratch.ends(&judged_by(&["mapper", "app"]), "pass", "");
 }
 
 #[test]

@@ -53,8 +53,36 @@ impl Scratch {
     /// Runs a file on two hosts and on one, and replays each run.
     #[track_caller]
     fn passes_anywhere(&self, file: &str) {
-        for flags in [crate::support::TWO_HOSTS, &[]] {
-            self.with_images(&[&["run", file], flags].concat()).exits(0);
+        self.passes_anywhere_with(file, &[]);
+    }
+
+    /// The same for a project of jobs alone, each of which gives the verdict.
+    #[track_caller]
+    fn jobs_pass_anywhere(&self, file: &str) {
+        self.passes_anywhere_with(file, &self.verdict_flags());
+    }
+
+    /// Runs such a project once.
+    fn run_jobs(&self, file: &str) -> Finished {
+        self.run_with(file, &self.verdict_flags())
+    }
+
+    /// Those for all the services of `c.yaml`.
+    fn verdict_flags(&self) -> Vec<String> {
+        let project = lockstep_episode::ComposeProject { files: vec![self.path("c.yaml")], ..Default::default() };
+        let services = lockstep_compose::read(&project).unwrap().members;
+        Vec::from_iter(services.iter().map(|member| format!("--verdict={}", member.table)))
+    }
+
+    fn run_with(&self, file: &str, flags: &[impl AsRef<str>]) -> Finished {
+        self.with_images(&Vec::from_iter(["run", file].into_iter().chain(flags.iter().map(AsRef::as_ref))))
+    }
+
+    #[track_caller]
+    fn passes_anywhere_with(&self, file: &str, flags: &[String]) {
+        for hosts in [crate::support::TWO_HOSTS, &[]] {
+            let flags = Vec::from_iter(flags.iter().map(String::as_str).chain(hosts.iter().copied()));
+            self.run_with(file, &flags).exits(0);
             self.lockstep(&["replay", &format!("out/{}", file.split('.').next().unwrap())]).exits(0);
         }
     }

@@ -24,7 +24,7 @@ fn a_boot_and_a_mount_leave_an_images_files_and_links_as_they_are() {
     scratch.write("given/file", "given\n").compose(alone(service(script, keys))).shell(
         "cd images/box; echo program > srv; mkdir var; ln -s /data/log var/log; ln -s real/folder real/file data/home .",
     );
-    scratch.passes_anywhere("c.yaml");
+    scratch.jobs_pass_anywhere("c.yaml");
     assert_eq!(scratch.stdout("c", "a"), "program\nlogged\ngiven\ngiven\n/data/home\n");
 }
 
@@ -35,7 +35,7 @@ fn a_path_of_this_machine_is_mounted_through_its_links() {
     let a =
         service("cat /link/file; echo seen > /link/new", json!({"volumes": ["./project:/p", "./project/link:/link"]}));
     let b = service("sleep 1; cat /c/new", json!({"volumes": ["./common:/c"]}));
-    scratch.compose(json!({"services": {"a": a, "b": b}})).passes_anywhere("c.yaml");
+    scratch.compose(json!({"services": {"a": a, "b": b}})).jobs_pass_anywhere("c.yaml");
     assert_eq!(["a", "b"].map(|member| scratch.stdout("c", member)), ["far\n", "seen\n"]);
     scratch.compose(json!({"services": {"a": service("true", json!({"volumes": ["./dangling:/d"]}))}}));
     assert!(scratch.lockstep(&["check", "c.yaml"]).exits(2).stderr.contains("dangling leads nowhere"));
@@ -52,7 +52,9 @@ fn a_mounted_path_keeps_its_owners() {
     let keys = json!({"user": on_host.split(' ').next(), "volumes": ["./data:/data"], "secrets": [{"source": "key", "target": "/key"}]});
     let owner = service(&format!("cat /key; touch /data/log; {show}"), keys);
     for services in [json!({"a": service("true", json!({})), "b": owner}), json!({"a": owner, "b": owner})] {
-        scratch.compose(json!({"services": services, "secrets": {"key": {"file": "key"}}})).passes_anywhere("c.yaml");
+        scratch
+            .compose(json!({"services": services, "secrets": {"key": {"file": "key"}}}))
+            .jobs_pass_anywhere("c.yaml");
         assert_eq!(scratch.stdout("c", "b"), on_host);
     }
 }
@@ -77,7 +79,7 @@ fn a_tmpfs_has_dockers_flags_and_the_mode_of_what_it_covers() {
     let script = "for at in /plain /named /runs; do cp /bin/busybox $at/echo; $at/echo ran || stat -c %a $at; done";
     let keys = json!({"tmpfs": ["/plain", "/named:rw,noexec,nosuid,size=64m", "/runs:exec"]});
     scratch.compose(alone(service(script, keys))).shell("mkdir -m 750 images/box/named");
-    scratch.passes_anywhere("c.yaml");
+    scratch.jobs_pass_anywhere("c.yaml");
     assert_eq!(scratch.stdout("c", "a"), "1777\n750\nran\n");
 }
 
@@ -92,7 +94,7 @@ fn a_mount_at_run_leaves_locksteps_own_folders_in_sight() {
         json!({"read_only": true}),
     ];
     let services = Value::from_iter(["a", "b", "c", "d"].into_iter().zip(all.map(|keys| service(script, keys))));
-    scratch.compose(json!({"services": services, "volumes": {"v": null}})).passes_anywhere("c.yaml");
+    scratch.compose(json!({"services": services, "volumes": {"v": null}})).jobs_pass_anywhere("c.yaml");
 }
 
 #[test]
@@ -102,7 +104,7 @@ fn an_images_volumes_are_mounts() {
     let a = of_image("db:1", "touch /data/log; ls /app/modules; ls /given; ! touch /other", keys);
     let declared = json!({"Volumes": {"/data": {}, "/app/modules": {}, "/given/": {}}});
     scratch.compose(alone(a)).save_image("db:1", "mkdir -p app/modules/dependency given/hidden", declared);
-    scratch.passes_anywhere("c.yaml");
+    scratch.jobs_pass_anywhere("c.yaml");
     assert_eq!(scratch.stdout("c", "a"), "dependency\nmodules\n");
 }
 
@@ -129,7 +131,7 @@ fn a_shared_volume_is_filled_for_all_in_the_order_of_dependencies_before_any_sta
         };
         let services = json!({"early": reader("box", &[]), "proxy": reader("proxy:1", &["web"]), "web": reader("web:1", &["early"])});
         scratch.compose(json!({"services": services, "volumes": {"v": null}}));
-        scratch.write("e.toml", format!("compose = 'c.yaml'\nfork_at = '0s'\n{faults}")).passes_anywhere("e.toml");
+        scratch.write("e.toml", format!("compose = 'c.yaml'\nfork_at = '0s'\n{faults}")).jobs_pass_anywhere("e.toml");
         assert_eq!(scratch.stdout("e", "early"), "web\n0\n", "{mode} {faults}");
         assert!(
             ["proxy", "web"].iter().all(|member| scratch.stdout("e", member).starts_with("web\n")),
@@ -143,7 +145,7 @@ fn a_mount_through_a_link_hides_no_deeper_one() {
     let scratch = Scratch::new();
     let a = service("cat /run/secrets/key", json!({"tmpfs": "/var/run", "volumes": ["./key:/run/secrets/key"]}));
     scratch.write("key", "kept").compose(alone(a)).shell("cd images/box; mkdir var run; ln -s /run var/run");
-    scratch.with_images(&["run", "c.yaml"]).exits(0);
+    scratch.run_jobs("c.yaml").exits(0);
     assert_eq!(scratch.stdout("c", "a"), "kept");
 }
 
@@ -157,7 +159,7 @@ fn a_volume_keeps_just_the_hard_links_within_it() {
         for v in own shared; do mkdir -p $v/sub; ln seed $v/one; ln seed $v/sub/two; ln other $v/lone; done";
     let scratch = Scratch::new();
     scratch.compose(json!({"services": {"a": a, "b": b}, "volumes": {"v": {}}})).save_image("db:1", links, json!({}));
-    scratch.with_images(&["run", "c.yaml"]).exits(0);
+    scratch.run_jobs("c.yaml").exits(0);
     let said = ["a", "b"].map(|name| scratch.stdout("c", name));
     assert_eq!(said, ["seed\nseed own 2 1\nseed shared 2 1\nseed\nother\n", "seed\nshared\n2\n"]);
 }
@@ -195,7 +197,7 @@ fn a_mounted_folder_hides_none_of_the_files_that_a_container_is_given() {
     scratch
         .write("name", "d\n")
         .compose(json!({"services": services, "volumes": {"v": null}}))
-        .passes_anywhere("c.yaml");
+        .jobs_pass_anywhere("c.yaml");
     all.iter().for_each(|(name, _)| assert_eq!(scratch.stdout("c", name).trim(), *name));
 }
 
@@ -206,6 +208,6 @@ fn a_file_that_another_service_mounts_alone_is_a_plain_file_of_its_folder() {
     let a = service(script, json!({"volumes": ["./d:/srv/d", "./d/x:/x"]}));
     let b = service("true", json!({"volumes": ["./d/conf:/conf:ro"]}));
     scratch.write("d/conf", "").write("d/x", "old\n").compose(json!({"services": {"a": a, "b": b}}));
-    scratch.passes_anywhere("c.yaml");
+    scratch.jobs_pass_anywhere("c.yaml");
     assert_eq!(scratch.stdout("c", "a"), "new\n1\n1\n");
 }

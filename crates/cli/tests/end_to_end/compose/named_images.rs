@@ -23,7 +23,7 @@ fn a_folder_gives_images_by_their_own_names_or_by_their_files() {
     let scratch = with_layout();
     scratch.shell("skopeo copy oci:layout:1 docker-archive:images/any.tar:team/app:v1; gzip images/any.tar; mv layout images/tool");
     let services = "a: {image: 'docker.io/team/app:v1', command: own}, b: {image: 'tool:2'}, c: {image: 'tool:1', entrypoint: echo 3}";
-    scratch.write("c.yaml", format!("services: {{{services}}}")).passes_anywhere("c.yaml");
+    scratch.write("c.yaml", format!("services: {{{services}}}")).jobs_pass_anywhere("c.yaml");
     assert_eq!(["a", "b", "c"].map(|member| scratch.stdout("c", member)), ["1 own\n", "2 usual\n", "3\n"]);
     let said = scratch
         .write("c.yaml", "services: {a: {image: 'tool:3', build: .}}")
@@ -102,9 +102,8 @@ fn a_pinned_digest_wins_over_the_tag_and_the_results_name_what_ran() {
             "skopeo copy -q --digestfile digest oci:layout:{tag} oci:saved{tag}:docker.io/library/app:{tag}; cat digest"
         ))
     });
-    let run = |pin: &str| {
-        scratch.write("c.yaml", format!("services: {{a: {{image: 'app:1@{pin}'}}}}")).with_images(&["run", "c.yaml"])
-    };
+    let run =
+        |pin: &str| scratch.write("c.yaml", format!("services: {{a: {{image: 'app:1@{pin}'}}}}")).run_jobs("c.yaml");
     scratch.shell("mv saved1 images");
     assert!(run(&second).exits(2).stderr.contains(&format!("has the digest {first}")));
     scratch.shell("mv saved2 images");
@@ -147,7 +146,7 @@ fn one_images_tag_is_not_taken_for_anothers_name() {
     scratch.shell("skopeo --insecure-policy copy -q docker-archive:images/saved_1.tar oci:images/all:alpine");
     let mut index: serde_json::Value = scratch.read("images/all/index.json").parse().unwrap();
     index["manifests"][0]["annotations"]["io.containerd.image.name"] = json!("docker.io/library/nginx:alpine");
-    scratch.write("images/all/index.json", index.to_string()).with_images(&["run", "c.yaml"]).exits(0);
+    scratch.write("images/all/index.json", index.to_string()).run_jobs("c.yaml").exits(0);
     scratch.write("c.yaml", project("alpine").to_string()).with_images(&["run", "c.yaml"]).exits(2);
 }
 
@@ -156,7 +155,7 @@ fn two_images_of_one_name_are_refused_and_two_copies_of_one_are_not() {
     let scratch = Scratch::new();
     scratch.compose(json!({"services": {"a": {"image": "app:1", "command": "true"}}}));
     scratch.save_image("app:1", "true", json!({})).shell("cp images/app_1.tar images/old.tar");
-    scratch.with_images(&["run", "c.yaml"]).exits(0);
+    scratch.run_jobs("c.yaml").exits(0);
     let said = scratch.save_image("app:1", "touch new", json!({})).with_images(&["run", "c.yaml"]).exits(2).stderr;
     assert!(said.contains("differ on what it is"), "{said}");
 }

@@ -171,7 +171,7 @@ fn a_service_is_confined_as_its_keys_say() {
         "dns_opt": ["ndots:0", "attempts:1"], "dns_search": "example",
     });
     let other = service(&format!("{status}; ! touch /tmp/x"), json!({"cap_drop": ["NET_RAW"], "read_only": true}));
-    scratch.compose(json!({"services": {"a": service(&script, keys), "b": other}})).passes_anywhere("c.yaml");
+    scratch.compose(json!({"services": {"a": service(&script, keys), "b": other}})).jobs_pass_anywhere("c.yaml");
     let said = "0000000000000001\n0000000000000001\n1\n77\n0\nsearch example\noptions ndots:0 attempts:1\n";
     assert_eq!(["a", "b"].map(|it| scratch.stdout("c", it)), [said, "00000000a80405fb\n00000000a80405fb\n0\n"]);
 
@@ -187,9 +187,11 @@ fn each_start_has_new_namespaces_and_devices() {
         nc -l -p 80 -e echo hi; test -e /again || { touch /again; exit 1; }";
     let keys =
         json!({"restart": "on-failure:1", "privileged": true, "hostname": "h", "sysctls": ["net.core.somaxconn=77"]});
-    let client = service("sleep 1; nc a 80; sleep 2; nc a 80", json!({}));
+    let client = service("sleep 1; nc a 80; sleep 2; nc a 80; sleep 1", json!({}));
     let scratch = Scratch::new();
-    scratch.compose(json!({"services": {"a": service(script, keys), "b": client}})).passes_anywhere("c.yaml");
+    scratch
+        .compose(json!({"services": {"a": service(script, keys), "b": client}}))
+        .passes_anywhere_with("c.yaml", &["--verdict=b".into()]);
     assert_eq!(["a", "b"].map(|name| scratch.stdout("c", name)), ["77 8192 h 1\n", "hi\n"].map(|line| line.repeat(2)));
 }
 
@@ -197,7 +199,7 @@ fn each_start_has_new_namespaces_and_devices() {
 fn a_containers_init_passes_signals_on_to_the_command() {
     let script = "trap 'echo stopped; exit 0' TERM; kill -KILL 1; busybox reboot; exit 9";
     let scratch = Scratch::new();
-    scratch.compose(json!({"services": {"a": service(script, json!({}))}})).with_images(&["run", "c.yaml"]).exits(0);
+    scratch.compose(json!({"services": {"a": service(script, json!({}))}})).run_jobs("c.yaml").exits(0);
     assert_eq!(scratch.stdout("c", "a"), "stopped\n");
 }
 
@@ -206,9 +208,7 @@ fn just_the_sysctls_that_guests_lack_are_refused_before_the_run() {
     let scratch = Scratch::new();
     let list = "cd /proc/sys; busybox find * -type f -perm -200";
     let run = |name: &str| {
-        scratch
-            .compose(json!({"services": {"a": service(list, json!({"sysctls": {name: 1}}))}}))
-            .with_images(&["run", "c.yaml"])
+        scratch.compose(json!({"services": {"a": service(list, json!({"sysctls": {name: 1}}))}})).run_jobs("c.yaml")
     };
     let said = run("net.core.somaxcon").exits(2).stderr;
     assert!(said.contains("`a` sets the sysctl `net.core.somaxcon`") && said.contains("somaxconn`?"), "{said}");
@@ -241,7 +241,7 @@ fn a_service_can_do_without_its_images_entry_point_or_variable_and_without_a_dep
     scratch
         .compose(json!({"services": {"app": app, "extra": extra}}))
         .save_image("app:1", "true", settings)
-        .passes_anywhere("c.yaml");
+        .jobs_pass_anywhere("c.yaml");
     assert_eq!(
         (scratch.stdout("c", "app").as_str(), scratch.times_of("c", "app started")[0] as u64),
         ("unset image\n", 3)
@@ -313,7 +313,7 @@ fn a_condition_that_has_held_stays_met() {
         "app": service("true", json!({"depends_on": {"db": healthy, "job": done}})),
         "last": service("true", json!({"depends_on": {"db": healthy, "app": done}})),
     }}));
-    scratch.passes_anywhere("c.yaml");
+    scratch.jobs_pass_anywhere("c.yaml");
     assert_eq!(["app started", "last started"].map(|text| scratch.times_of("c", text)[0] as u64), [20, 20]);
 }
 
@@ -322,8 +322,8 @@ fn an_images_entry_point_of_one_empty_word_is_none() {
     let scratch = Scratch::new();
     scratch.compose(json!({"services": {"a": {"image": "app:1"}, "b": {"image": "app:1", "command": "echo own"}}}));
     scratch.save_image("app:1", "true", json!({"Entrypoint": [""], "Cmd": ["echo", "image"]}));
-    scratch.write("e.toml", "compose = 'c.yaml'\n[[member]]\nname = 'plain'\nimage = 'app:1'");
-    scratch.with_images(&["run", "e.toml"]).exits(0);
+    scratch.write("e.toml", "compose = 'c.yaml'\n[[member]]\nname = 'plain'\nimage = 'app:1'\nverdict = true");
+    scratch.run_jobs("e.toml").exits(0);
     assert_eq!(["a", "b", "plain"].map(|name| scratch.stdout("e", name)), ["image\n", "own\n", "image\n"]);
 }
 
@@ -333,10 +333,7 @@ fn an_address_leads_back_to_its_containers_name() {
     let b = service("true", json!({"networks": {"default": {"aliases": ["alias"]}}}));
     let (a, c) = (service(ask, json!({"links": ["c:z"]})), service("true", json!({"container_name": "z"})));
     let scratch = Scratch::new();
-    scratch
-        .compose(json!({"name": "p", "services": {"a": a, "b": b, "c": c}}))
-        .with_images(&["run", "c.yaml"])
-        .exits(0);
+    scratch.compose(json!({"name": "p", "services": {"a": a, "b": b, "c": c}})).run_jobs("c.yaml").exits(0);
     assert_eq!(scratch.stdout("c", "a"), "name = p-b-1.p_default\nname = z.p_default\nnone\n");
 }
 
@@ -346,7 +343,9 @@ fn in_two_starts(show: &str, change: &str, mut keys: serde_json::Value, fault: &
         format!("{show}; test -e /again && exit; touch /again; echo next; {change}; sync; {SETUP}; sleep 9; exit 1");
     let scratch = Scratch::new();
     keys["restart"] = json!("on-failure:1");
-    scratch.write("own", "own\n").compose(json!({"services": {"a": service(&script, keys)}}));
+    scratch
+        .write("own", "own\n")
+        .compose(json!({"services": {"a": service(&script, keys), "b": service("sleep 1d", json!({}))}}));
     scratch.write("e.toml", format!("compose = 'c.yaml'\nduration = '1m'\nfault = [{fault}]"));
     scratch.with_images(&["run", "e.toml"]).exits(0);
     let said = scratch.stdout("e", "a");
@@ -410,7 +409,7 @@ fn a_service_reads_its_limits_and_its_use_from_its_cgroup() {
         head -c 67108864 /dev/zero > /dev/shm/x; echo $(($(cat memory.current) >> 25))
         rm /dev/shm/x; echo $(($(cat memory.current) >> 25)) $(($(cat memory.peak) >> 25)); ! echo 1G > memory.max";
     let (scratch, app) = (Scratch::new(), service(script, json!({"mem_limit": "256m", "cpus": 2, "shm_size": "99m"})));
-    scratch.compose(json!({"services": {"a": app, "b": service("true", json!({}))}})).passes_anywhere("c.yaml");
+    scratch.compose(json!({"services": {"a": app, "b": service("true", json!({}))}})).jobs_pass_anywhere("c.yaml");
     assert_eq!(scratch.stdout("c", "a"), "268435456\n200000 100000\n2\n2\n0 2\n");
 }
 
@@ -418,7 +417,7 @@ fn a_service_reads_its_limits_and_its_use_from_its_cgroup() {
 fn a_service_needs_no_privilege_to_signal_its_init() {
     let [a, b] =
         [json!({"user": "9"}), json!({"cap_drop": ["ALL"]})].map(|keys| service("kill -CHLD 1; kill -9 1", keys));
-    Scratch::new().compose(json!({"services": {"a": a, "b": b}})).with_images(&["run", "c.yaml"]).exits(0);
+    Scratch::new().compose(json!({"services": {"a": a, "b": b}})).run_jobs("c.yaml").exits(0);
 }
 
 #[test]

@@ -124,7 +124,8 @@ fn the_table_has_the_assertions_of_python_sources_that_never_ran() {
     scratch.write("images/box/app/a.py", source("in the image")).write("given/b.py", source("in a mount"));
     scratch.write("images/box/lib/python3.11/site-packages/c.py", source("in a library"));
     scratch.compose(json!({"services": {"a": service("true", json!({"volumes": ["./given:/g"]}))}}));
-    let table = Vec::from_iter(scratch.with_images(&["run", "c.yaml"]).ok().split_whitespace()).join(" ");
+    let table =
+        Vec::from_iter(scratch.run_with("c.yaml", &["--verdict=a", "--duration=1m"]).ok().split_whitespace()).join(" ");
     let rows = "0 0 0 1 reachable in a mount 0 0 0 1 reachable in the image";
     assert!(table.contains(rows) && !table.contains("in a library"), "{table}");
     assert_eq!(scratch.report("c")["assertions"][1]["location"], "/app/a.py:2");

@@ -28,7 +28,7 @@ fn mounts_hide_the_image_or_begin_with_it() {
     let mut project = json!({"services": {"a": service(script, json!({"volumes": mounts, "tmpfs": "/t:mode=700"}))}, "volumes": volumes});
     project["services"]["b"] = service("true", json!({}));
     for _ in ["alone", "shared"] {
-        scratch.compose(project.clone()).passes_anywhere("c.yaml");
+        scratch.compose(project.clone()).jobs_pass_anywhere("c.yaml");
         assert_eq!(scratch.stdout("c", "a"), "file\nimage\nhost\nmore\n700\n");
         project["services"]["b"] = other.clone();
     }
@@ -65,7 +65,7 @@ fn exclusive_creations_appends_and_locks_each_have_one_winner_across_a_partition
         "e.toml",
         "compose = 'c.yaml'\nfork_at = '0s'\n[[fault]]\nat = '0s'\npartition = [['a'], ['b'], ['c', 'd']]",
     );
-    scratch.passes_anywhere("e.toml");
+    scratch.jobs_pass_anywhere("e.toml");
     assert_eq!(scratch.stdout("e", "d"), "30\n30\n90\n");
 }
 
@@ -80,7 +80,7 @@ fn every_kind_of_change_reaches_the_others() {
         ("a", &format!("{change}; sleep 5; {show}")),
         ("b", &format!("{other}; {show}; ! cat pipe")),
     ]));
-    scratch.passes_anywhere("c.yaml");
+    scratch.jobs_pass_anywhere("c.yaml");
     let shown = scratch.stdout("c", "a");
     assert_eq!(shown, scratch.stdout("c", "b"));
     assert!(shown.contains("./f/big -rw------- 5 2 70000") && shown.contains("./read -rw-r--r-- 0 1 13"), "{shown}");
@@ -97,7 +97,7 @@ fn a_frozen_member_holds_up_no_other_and_a_power_loss_takes_only_its_locks() {
     scratch.compose(sharing(&[("a", &busy), ("b", other)]));
     scratch.shell(ADD_FLOCK);
     let faults = "fault = [{at = '1s', freeze = 'a'}, {at = '3s', kill = 'a', lose_unsynced = true, optional = true}, {at = '5s', restart = 'a'}]";
-    scratch.write("e.toml", format!("compose = 'c.yaml'\n{faults}")).passes_anywhere("e.toml");
+    scratch.write("e.toml", format!("compose = 'c.yaml'\n{faults}")).jobs_pass_anywhere("e.toml");
     assert_eq!([scratch.stdout("e", "a"), scratch.stdout("e", "b")], ["news\n", "unflushed\nlocked\nunflushed\n"]);
 }
 
@@ -137,7 +137,7 @@ fn a_file_that_no_other_service_reaches_can_be_stored_to() {
     let scratch = Scratch::new();
     scratch.write("p/conf", "").write("p/out/old", "").compose(json!({"services": {"app": app, "proxy": proxy}}));
     scratch.compile("programs/store.c", &["-static"]).shell("mv program images/box/bin/store");
-    scratch.passes_anywhere("c.yaml");
+    scratch.jobs_pass_anywhere("c.yaml");
     let said = ["stored\n".to_owned() + &"refused\n".repeat(5), "stored\n".repeat(2)];
     assert_eq!(["app", "proxy"].map(|name| scratch.stdout("c", name)), said);
 }
@@ -155,7 +155,7 @@ fn a_mapping_may_become_writable_where_it_could_have_begun_so() {
         .compose(json!({"services": services}))
         .write("map.c", format!("#include <sys/mman.h>\nint main() {{ {body} }}"));
     scratch.shell("mkdir v; echo 1 > v/both; cc -static -o images/box/map map.c");
-    scratch.with_images(&["run", "c.yaml"]).exits(0);
+    scratch.run_jobs("c.yaml").exits(0);
     assert!(scratch.report("c").to_string().contains("a writable shared mapping"));
 }
 
