@@ -59,7 +59,6 @@ class Cluster:
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
         self._block_pid: int | None = None
-        self._has_just_run_a_command = False
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
@@ -70,7 +69,6 @@ class Cluster:
 
     def __exit__(self, *_: object) -> None:
         if self._block_pid in (None, os.getpid()):
-            self._connection.watches.keep_record(self.id)
             self._remove()
 
     def _call(self, method: str, path: str = "", body: object = None, unless: threading.Event | None = None) -> Any:
@@ -89,17 +87,12 @@ class Cluster:
 
     def _still_going(self, status: Status) -> Status:
         if status.report:
-            raise ClusterEnded(self._tell(status.report))
+            raise ClusterEnded(status.report)
         return status
-
-    def _tell(self, report: Report) -> Report:
-        """Only for a report that goes on to the caller."""
-        self._connection.watches.tell(self.id, report)
-        return report
 
     def _record(self, *, is_last: bool = False) -> Any:
         """For the last, it first runs on until a command's last act has shown."""
-        if is_last and self._has_just_run_a_command:
+        if is_last and self.id in self._connection.just_ran_a_command:
             self._run_on(_LAST_ACT_NS)
         record = self._connection.call("GET", f"{self._path}/record")
         if is_last and (record["reason"] or "").startswith(_NO_CHECK):
@@ -120,22 +113,22 @@ class Cluster:
                     raise
 
     def status(self) -> Status:
-        status = self._status()
-        if status.report:
-            self._tell(status.report)
-        return status
+        return self._status()
 
     def _status(self) -> Status:
         return Status.model_validate(self._connection.call("GET", self._path))
 
+    def may_fail(self) -> None:
+        """Says, in the body of a pytest test, that a failure of this cluster is not to fail the test."""
+        self._connection.watches.excuse(self.id)
+
     def remove(self) -> None:
-        """Ends the cluster and deletes its output, unless that has been done."""
-        if watch := self._connection.watches.all.get(self.id):
-            watch.is_over |= not watch.failed_in_body
-        self._connection.watches.keep_record(self.id)
+        """Ends the cluster and deletes its output, unless that has been done. It implies ``may_fail``."""
+        self.may_fail()
         self._remove()
 
     def _remove(self) -> None:
+        self._connection.watches.keep_record(self.id, self._record)
         try:
             self._call("DELETE")
         except LockstepError as error:
@@ -149,7 +142,7 @@ class Cluster:
         with self._unless_ended():
             (copy,) = connection.with_room(lambda: connection.make_clusters(f"{self._path}/forks", body), self.id)
         fork = Cluster(connection, copy["id"], since_ns=copy["clock_ns"])
-        connection.watches.note_fork(self.id, fork.id, fork._record)
+        connection.watches.note_fork(id(connection), self.id, fork.id)
         return fork
 
     def save(self, path: str | os.PathLike[str]) -> None:
@@ -202,7 +195,7 @@ class Cluster:
             self._or_verdict("resume", {"until_ns": None})
         while True:
             try:
-                return self._tell(Report.model_validate(self._call("GET", "/wait")["report"]))
+                return Report.model_validate(self._call("GET", "/wait")["report"])
             except LockstepError as error:
                 if error.kind != "unavailable":
                     raise
@@ -268,7 +261,7 @@ class Cluster:
                 if_owed.clear()
 
     def _resume(self, until_ns: int | None, unless: threading.Event | None = None) -> Status:
-        self._has_just_run_a_command = False
+        self._connection.just_ran_a_command.discard(self.id)
         return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}, unless))
 
     # Faults. Each returns once it is in force, with the cluster time of that.
@@ -564,7 +557,6 @@ class Cluster:
             release()
 
     def _explained(self, refusal: LockstepError) -> LockstepError:
-        """For a note, which does not count as telling the caller of a report."""
         with contextlib.suppress(LockstepError):
             if refusal.kind == "conflict" and (report := self._status().report):
                 return ClusterEnded(report)
@@ -604,7 +596,8 @@ class Cluster:
                 input=input.encode(),
                 accepts=lambda code, printed: json.loads(printed)["exit_code"] == code,
             )
-        ran, self._has_just_run_a_command = json.loads(output), True
+        ran = json.loads(output)
+        self._connection.just_ran_a_command.add(self.id)
         if ran["cut"]:
             warnings.warn(ran["cut"], RuntimeWarning, stacklevel=2)
         done = subprocess.CompletedProcess[str](list(command), ran["exit_code"], ran["stdout"], ran["stderr"])

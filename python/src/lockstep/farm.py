@@ -86,7 +86,7 @@ class Farm:
         cluster = self._start("start", episode, until, spread, keep, *flags, *["--fresh"] * fresh)
         saved_at_ns = _saved_at_ns(episode)
         cluster._since_ns = saved_at_ns or 0
-        self._connection.watches.note_start(cluster.id, cluster._record, has_past=saved_at_ns is not None)
+        self._connection.watches.note_start(id(self._connection), cluster.id, has_past=saved_at_ns is not None)
         return cluster
 
     def run(

@@ -15,7 +15,7 @@ from .cluster import Cluster
 from .commands import ending_with
 from .errors import ClusterEnded, LockstepError
 from .farm import Farm, _flags
-from .watch import Watch, Watches
+from .watch import Findings, Watches
 
 LINES_SHOWN = 40
 _CLUSTER = pytest.StashKey[Cluster]()
@@ -156,7 +156,7 @@ def pytest_fixture_setup(
         value = yield
     if fixturedef.argname == "lockstep_farm" and isinstance(value, Farm):
         stash.setdefault(_FARMS, weakref.WeakSet()).add(value)
-        value._connection.watches = watches
+        _join(value, watches)
         if fixturedef.scope == "function":
             request.addfinalizer(lambda: _end_watch(request.node))
     return value
@@ -165,7 +165,12 @@ def pytest_fixture_setup(
 def _watch_with(config: pytest.Config, watches: Watches) -> None:
     config.stash[_WATCHES] = watches
     for farm in config.stash.get(_FARMS, ()):
-        farm._connection.watches = watches
+        _join(farm, watches)
+
+
+def _join(farm: Farm, watches: Watches) -> None:
+    farm._connection.watches = watches
+    watches.add_farm(id(farm._connection), lambda id, **how: farm.cluster(id)._record(**how))
 
 
 @pytest.fixture(autouse=True)
@@ -204,27 +209,23 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boots: _Boots, _lockstep_w
 def _judge_all(item: pytest.Item) -> None:
     own = item.stash.get(_CLUSTER, None)
     item.stash[_HAS_FAILED] = True
-    for id, watch in item.stash[_WATCHES].gather().items():
-        _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", watch)
+    for id, found in item.stash[_WATCHES].findings(is_last=True).items():
+        _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", found)
     item.stash[_HAS_FAILED] = False
 
 
-def _judge(name: str, watch: Watch) -> None:
-    """Fails the test unless a cluster is known to have done nothing wrong that the test was not told of."""
-    if watch.is_over:
-        return
-    try:
-        untold = watch.untold()
-    except LockstepError as error:
-        raise pytest.fail.Exception(f"{name} could not be checked: {error}", pytrace=False) from None
-    advice = "a test that expects that calls wait() in its body, or remove()"
-    if broken := untold.broken.values():
+def _judge(name: str, found: Findings | LockstepError) -> None:
+    """Fails the test unless a cluster is known to have done nothing wrong."""
+    if isinstance(found, LockstepError):
+        pytest.fail(f"{name} could not be checked: {found}", pytrace=False)
+    advice = "a test that expects that calls the cluster's may_fail() in its body"
+    if broken := found.broken.values():
         names = ", ".join(f"{each.message!r}{f' at {each.location}' if each.location else ''}" for each in broken)
         pytest.fail(f"{name} broke {names}; {advice}", pytrace=False)
-    if untold.is_unknown:
-        pytest.fail(f"{name} could not be checked: {untold.reasons[0]}; {advice}", pytrace=False)
-    if untold.reasons:
-        pytest.fail(f"{name} did not pass: {untold.reasons[0]}; {advice}", pytrace=False)
+    if found.is_unknown:
+        pytest.fail(f"{name} could not be checked: {found.reasons[0]}; {advice}", pytrace=False)
+    if found.reasons:
+        pytest.fail(f"{name} did not pass: {found.reasons[0]}; {advice}", pytrace=False)
 
 
 def _note_end_of_method(case: unittest.TestCase, watches: Watches) -> None:
@@ -235,7 +236,7 @@ def _note_end_of_method(case: unittest.TestCase, watches: Watches) -> None:
     if tear_down := getattr(case, "_callTearDown", None):
 
         def note_and_tear_down() -> object:
-            watches.note_end_of_body()
+            watches.end_body(is_judged_next=False)
             return tear_down()
 
         vars(case)["_callTearDown"] = note_and_tear_down
@@ -243,24 +244,24 @@ def _note_end_of_method(case: unittest.TestCase, watches: Watches) -> None:
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
-    """A failure of which the test saw no report is the test's own."""
+    """A cluster's failure that the body has not excused is the test's own."""
     watches = item.stash.get(_WATCHES, Watches())
     if isinstance(case := getattr(item, "instance", None), unittest.TestCase):
         _note_end_of_method(case, watches)
-    watches.is_listening = True
+    watches.begin_body()
     try:
         yield
     except (Exception, pytest.skip.Exception, pytest.fail.Exception) as error:
         if isinstance(error, _NO_FAILURES) or item.get_closest_marker("xfail"):
-            watches.note_end_of_body()
+            watches.end_body(is_judged_next=False)
         raise
     finally:
-        watches.is_listening = False
+        watches.end_body(is_judged_next=True)
         if isinstance(case, unittest.TestCase):
             # The wrapper refers to its case, which would outlive the test.
             vars(case).pop("_callTearDown", None)
     try:
-        if watches.all:
+        if watches.all():
             _judge_all(item)
     except BaseException as finding:
         item.stash[_FINDING] = finding

@@ -1,34 +1,41 @@
-"""What a cluster's record holds against it, and how much of that its caller has been told."""
+"""What a cluster's record holds against the test that made it."""
 
 import contextlib
 import copy
+import dataclasses
 import io
 import os
 import pickle
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+import threading
+from collections.abc import Callable, Iterator
+from typing import Any, Literal
 
 from .errors import LockstepError
-from .models import Assertion, Report
+from .models import Assertion
 
-
-def _broken(assertions: Iterable[Assertion]) -> dict[tuple[str, str], Assertion]:
-    return {(each.kind, each.message): each for each in assertions if each.broken}
+Read = Callable[..., Any]
+"""Takes a cluster's id and gives its record, and with ``is_last`` the one to judge by."""
+Phase = Literal["set-up", "body", "clean-up"]
 
 
 class Findings:
     """What a record says has gone wrong."""
 
     def __init__(self, record: dict[str, Any]) -> None:
-        self.broken = _broken(map(Assertion.model_validate, record["assertions"]))
+        assertions = map(Assertion.model_validate, record["assertions"])
+        self.broken = {(each.kind, each.message): each for each in assertions if each.broken}
         # What came after the verdict does not count against a pass.
         unchecked = None if record["outcome"] == "pass" else record.get("first_unchecked")
-        self.crash_loop: str | None = record.get("crash_loop")
-        firsts = (unchecked, record.get("first_failure"), (0, self.crash_loop), record.get("first_missed_fault"))
-        reasons = [*(first[1] for first in firsts if first), record["reason"]]
+        self.missed: dict[str, int] = {reason: at_ns for at_ns, reason in record["missed_faults"]}
+        """For each fault that has not acted, the reason and the fault's time."""
+        self.crash_loop: str | None = record["crash_loop"]
+        firsts = (unchecked, record.get("first_failure"))
+        reasons = [*(first[1] for first in firsts if first), self.crash_loop, *self.missed, record["reason"]]
         self.reasons: list[str] = [reason for reason in reasons if reason is not None]
         """Why it has not passed, or will not."""
+        self.unmet = {(need["at_ns"], need["fault"]) for need in record["unmet_needs"] or ()}
+        """The time and the line of each fault that still needs something, whoever asked for it."""
         crash = None if record["outcome"] == "pass" else record.get("last_crash")
         self.last_crash: tuple[int, str] | None = (crash[0], crash[1]) if crash else None
         """When it came, and its reason, which an earlier failure may hide."""
@@ -36,118 +43,65 @@ class Findings:
         self.is_unknown = bool(unchecked or is_lost or record.get("cause") == "unchecked")
         """It may have broken more than is known."""
 
+    def since(self, past: "Findings") -> "Findings":
+        """Without what a copy or a saved cluster had from its start."""
+        new, old = copy.copy(self), past.broken
+        new.is_unknown &= not (past.is_unknown and self.reasons[:1] == past.reasons[:1])
+        new.broken = {
+            key: each for key, each in self.broken.items() if key not in old or each.times_false > old[key].times_false
+        }
+        new.reasons = [reason for reason in self.reasons if new.is_unknown or reason not in past.reasons]
+        new.last_crash = None if self.last_crash == past.last_crash else self.last_crash
+        return new
 
+
+@dataclasses.dataclass
 class Watch:
-    """Follows one cluster and its copies, until its caller removes it or gets its report while it listens."""
+    """One cluster of a test."""
 
-    def __init__(self, id: str, read: Callable[..., Any], past: Findings | None = None) -> None:
-        """``read`` gives the record, and with ``is_last`` the one to judge by. Another cluster answers for ``past``."""
-        self.id = id
-        self.is_over = False
-        self.failed_in_body = False
-        """It had gone wrong before a clean-up that comes ahead of its check, so no removal spares it that either."""
-        self._read, self._past = read, past
-        self._has_looked_for_loop = False
-        self._last: Findings | LockstepError | None = None
-        self.copies: dict[str, Findings] = {}
-        """For each copy, or copy of a copy: what had gone wrong in the cluster when their pasts parted."""
-        self._told_broken: set[tuple[str, str]] = set(past.broken if past else ())
-        self._told_reasons: set[str] = set(past.reasons if past else ())
-        self._told_crashes = {past.last_crash if past else None}
+    farm: int
+    """Its key among the test's farms."""
+    source: str | None
+    past: Findings | None
+    """Another cluster answers for that."""
+    last: Findings | LockstepError | None = None
+    """Its record, once it has been removed."""
+    is_excused: bool = False
+    failed_in_body: bool = False
+    """It had gone wrong before a clean-up that comes ahead of its check, so that clean-up cannot excuse it."""
+    was_judged: bool = False
+    """Only the first check looks for a crash loop, since a teardown may well stop a service's server."""
 
-    def tell(self, id: str, report: Report) -> None:
-        """The caller has got this report. A copy's speaks only of the past that they share."""
-        self.is_over |= id == self.id
-        if shared := self.copies.get(id):
-            self._told_broken |= shared.broken.keys() & _broken(report.assertions).keys()
-            self._told_reasons |= {reason for reason in shared.reasons if reason == report.reason}
-            self._told_crashes.add(shared.last_crash)
-
-    def keep_record(self) -> None:
-        """The cluster is about to be removed, and its record with it."""
-        if not self.is_over and self._last is None:
-            try:
-                self._last = Findings(self._read(is_last=True))
-            except LockstepError as error:
-                self._last = error
-
-    def note_end_of_body(self) -> None:
-        """It leaves the cluster as it is, since a clean-up may check it."""
-        if not self.is_over:
-            self.failed_in_body = True
-            with contextlib.suppress(LockstepError):
-                found = self._less_told(self._kept() or Findings(self._read()))
-                self.failed_in_body = bool(found.broken or found.reasons)
-
-    def take_in(self, childs: "Watch") -> None:
-        """A forked process has removed the cluster."""
-        self._last, self.is_over = self._last or childs._last, self.is_over or childs.is_over
-
-    def __getstate__(self) -> dict[str, Any]:
-        return self.__dict__ | {"_read": None}
-
-    def _kept(self) -> Findings | None:
-        if isinstance(self._last, LockstepError):
-            raise self._last
-        return copy.copy(self._last)
-
-    def untold(self) -> Findings:
-        """Only the first check looks for a crash loop, since a teardown may well stop a service's server."""
-        found = self._less_told(self._kept() or Findings(self._read(is_last=True)))
-        if self._has_looked_for_loop:
-            found.reasons = [reason for reason in found.reasons if reason != found.crash_loop]
-        self._has_looked_for_loop = True
-        return found
-
-    def _less_told(self, found: Findings) -> Findings:
-        if self._past and self._past.is_unknown and found.reasons[:1] == self._past.reasons[:1]:
-            found.is_unknown = False
-        past = self._past.broken if self._past else {}
-        again = {key for key, each in found.broken.items() if key in past and each.times_false > past[key].times_false}
-        found.broken = {key: each for key, each in found.broken.items() if key not in self._told_broken - again}
-        if not found.is_unknown:
-            found.reasons = [reason for reason in found.reasons if reason not in self._told_reasons]
-        if found.last_crash and found.last_crash not in self._told_crashes:
-            found.reasons = [*found.reasons, found.last_crash[1]]
-        return found
+    @property
+    def needs_reading(self) -> bool:
+        """An excused copy may still have met a fault of its source."""
+        return not self.is_excused or bool(self.past and self.past.unmet)
 
 
 class Watches:
-    """The clusters that one test has made. Outside a test none is watched."""
+    """The clusters that one test has made. Outside a test none is watched.
+
+    The test and the processes that it forks append what they do to one file, so the file has the order of it all.
+    """
 
     def __init__(self, *, is_on: bool = False) -> None:
-        self.all: dict[str, Watch] = {}
-        self.is_listening = False
-        """Only a report that the test's body gets excuses anything."""
-        self._is_on = is_on
         self.boots: set[str] = set()
         """A copy of one of these answers for its past too."""
-        self._pid = os.getpid()
-        self._from_children = tempfile.TemporaryFile("a+b", buffering=0) if is_on else None  # noqa: SIM115
+        self._is_on = is_on
+        self._farms: dict[int, Read] = {}
+        self._all: dict[str, Watch] = {}
+        self._phase: Phase = "set-up"
+        self._events = tempfile.TemporaryFile("a+b", buffering=0) if is_on else None  # noqa: SIM115
+        self._read_bytes = 0
+        self._locks: dict[int, threading.Lock] = {}
 
-    def keep_record(self, id: str) -> None:
-        if watch := self.all.get(id):
-            watch.keep_record()
-            if self._from_children and os.getpid() != self._pid:
-                self._from_children.write(pickle.dumps(watch))
-
-    def gather(self) -> dict[str, Watch]:
-        """All, with those that forked processes have removed at the end of a block."""
-        if self._from_children:
-            descriptor = self._from_children.fileno()
-            kept = io.BytesIO(os.pread(descriptor, os.fstat(descriptor).st_size, 0))
-            with contextlib.suppress(EOFError):
-                while watch := pickle.load(kept):
-                    self.all.setdefault(watch.id, watch).take_in(watch)
-        return self.all.copy()
-
-    def note_end_of_body(self) -> None:
-        for watch in self.gather().values() if self.is_listening else []:
-            watch.note_end_of_body()
+    def add_farm(self, farm: int, read: Read) -> None:
+        self._farms[farm] = read
 
     def close(self) -> None:
-        if self._from_children:
-            self._from_children.close()
+        if events := self._events:
+            self._events = None
+            events.close()
 
     @contextlib.contextmanager
     def off(self) -> Iterator[None]:
@@ -157,19 +111,106 @@ class Watches:
         finally:
             self._is_on = was_on
 
-    def note_start(self, id: str, read: Callable[..., Any], *, has_past: bool) -> None:
+    def _add(self, *event: object) -> None:
+        if self._events:
+            self._events.write(pickle.dumps(event))
+
+    def all(self) -> dict[str, Watch]:
+        """By their ids, whichever process has made them."""
+        # Another thread may hold a lock as a process is forked.
+        with self._locks.setdefault(os.getpid(), threading.Lock()):
+            if self._events:
+                file, start = self._events.fileno(), self._read_bytes
+                news = io.BytesIO(os.pread(file, os.fstat(file).st_size - start, start))
+                with contextlib.suppress(EOFError, pickle.UnpicklingError):
+                    while True:
+                        self._apply(pickle.load(news))
+                        self._read_bytes = start + news.tell()
+            return self._all.copy()
+
+    def _apply(self, event: tuple[Any, ...]) -> None:
+        match event:
+            case "phase", phase:
+                self._phase = phase
+            case "made", id, watch:
+                self._all[id] = watch
+            case "removed", id, last:
+                self._all[id].last = self._all[id].last or last
+            case "failed in body", id:
+                self._all[id].failed_in_body = True
+            case "excused", id if watch := self._all.get(id):
+                watch.is_excused |= self._phase != "set-up" and not watch.failed_in_body
+
+    def begin_body(self) -> None:
+        self._add("phase", "body")
+
+    def end_body(self, *, is_judged_next: bool) -> None:
+        """Unless the clusters are judged next, it notes which have failed, since a clean-up may remove them first."""
+        self.all()
+        if self._phase == "body" and not is_judged_next:
+            for id, found in self.findings(is_last=False).items():
+                if isinstance(found, LockstepError) or found.broken or found.reasons:
+                    self._add("failed in body", id)
+        self._add("phase", "clean-up")
+
+    def note_start(self, farm: int, id: str, *, has_past: bool, source: str | None = None) -> None:
         if self._is_on:
-            self.all[id] = Watch(id, read, Findings(read()) if has_past else None)
+            self._add("made", id, Watch(farm, source, Findings(self._farms[farm](id)) if has_past else None))
 
-    def note_fork(self, source: str, id: str, read: Callable[..., Any]) -> None:
-        if not self._is_on:
-            return
-        past = None if source in self.boots else Findings(read())
-        for watch in list(self.all.values()):
-            if shared := past if watch.id == source else watch.copies.get(source):
-                watch.copies[id] = shared
-        self.all[id] = Watch(id, read, past)
+    def note_fork(self, farm: int, source: str, id: str) -> None:
+        self.note_start(farm, id, has_past=source not in self.boots, source=source)
 
-    def tell(self, id: str, report: Report) -> None:
-        for watch in list(self.all.values()) if self.is_listening else []:
-            watch.tell(id, report)
+    def excuse(self, id: str) -> None:
+        self._add("excused", id)
+
+    def keep_record(self, id: str, read: Callable[..., Any]) -> None:
+        """The cluster is about to be removed, and its record with it."""
+        if (watch := self.all().get(id)) and watch.last is None and watch.needs_reading:
+            self._add("removed", id, _findings(lambda: read(is_last=not watch.is_excused)))
+
+    def findings(self, *, is_last: bool) -> dict[str, Findings | LockstepError]:
+        """For each cluster that is not excused, what it has to answer for, or why that is not known."""
+        watches = self.all()
+
+        def latest(id: str, watch: Watch) -> Findings | LockstepError:
+            read = self._farms[watch.farm]
+            return watch.last or _findings(lambda: read(id, is_last=is_last and not watch.is_excused))
+
+        found = {id: latest(id, watch) for id, watch in watches.items() if watch.needs_reading}
+        met = _faults_met_in_copies(watches, found)
+        own = {id: _own(found[id], watch, met[id]) for id, watch in watches.items() if not watch.is_excused}
+        for watch in watches.values():
+            watch.was_judged |= is_last
+        return own
+
+
+def _findings(read: Callable[[], Any]) -> Findings | LockstepError:
+    try:
+        return Findings(read())
+    except LockstepError as error:
+        return error
+
+
+def _faults_met_in_copies(
+    watches: dict[str, Watch], found: dict[str, Findings | LockstepError]
+) -> dict[str, set[tuple[int, str]]]:
+    """For each cluster, the faults that a copy, or a copy of a copy, began with and has met."""
+    met: dict[str, set[tuple[int, str]]] = {id: set() for id in watches}
+    for id, watch in reversed(watches.items()):
+        if watch.past and watch.past.unmet and watch.source in met:
+            now = found[id]
+            # A record with a missed fault may leave later ones out.
+            is_whole = isinstance(now, Findings) and not now.is_unknown and not now.missed
+            still_unmet = now.unmet if isinstance(now, Findings) and is_whole else watch.past.unmet
+            met[watch.source] |= watch.past.unmet - (still_unmet - met[id])
+    return met
+
+
+def _own(found: Findings | LockstepError, watch: Watch, met: set[tuple[int, str]]) -> Findings | LockstepError:
+    if isinstance(found, LockstepError):
+        return found
+    own = found.since(watch.past) if watch.past else copy.copy(found)
+    acted = {why for why, at_ns in found.missed.items() for ns, line in met if ns == at_ns and f"`{line}`" in why}
+    spared = acted | {found.crash_loop} if watch.was_judged else acted
+    own.reasons = [why for why in own.reasons if why not in spared] + ([own.last_crash[1]] if own.last_crash else [])
+    return own

@@ -124,7 +124,10 @@ pub struct Record {
     /// The same of the first fault that came to nothing, which would keep it from passing.
     #[serde(default)]
     pub first_missed_fault: Option<(u64, String)>,
-    /// What its faults went without by the verdict, waived or not. Results of 9b1f49ad and earlier do not say.
+    /// The same of every such fault.
+    #[serde(default)]
+    pub missed_faults: BTreeSet<(u64, String)>,
+    /// What its faults went without by the verdict, or so far, waived or not. Results of 9b1f49ad and earlier do not say.
     #[serde(default)]
     pub unmet_needs: Option<Vec<crate::UnmetNeed>>,
     /// Until it ends, why it could not pass now, if a service is in a crash loop.
@@ -385,6 +388,7 @@ impl Record {
         self.first_failure = self.first_failure.into_iter().chain(other.first_failure).min();
         self.last_crash = self.last_crash.max(other.last_crash);
         self.first_missed_fault = self.first_missed_fault.into_iter().chain(other.first_missed_fault).min();
+        self.missed_faults.extend(other.missed_faults);
         self.unmet_needs = self.unmet_needs.zip(other.unmet_needs).map(|(own, its)| crate::UnmetNeed::join(own, its));
         self.crash_loop = self.crash_loop.or(other.crash_loop);
         self.first_unchecked = self.first_unchecked.into_iter().chain(other.first_unchecked).min();

@@ -378,7 +378,9 @@ impl Callers {
             Command::Record => {
                 let mut record = books.write_out_if_cheap().map(|()| books.snapshot())?;
                 record.first_failure = books.world.first_failure();
-                record.first_missed_fault = books.world.first_missed_fault(clock_ns);
+                record.missed_faults = books.world.missed_faults(clock_ns);
+                record.first_missed_fault = record.missed_faults.first().cloned();
+                record.unmet_needs = Some(books.world.unmet_needs());
                 record.crash_loop = books.world.crash_loop();
                 record.first_unchecked = books.world.first_unchecked(clock_ns);
                 Ok(Answer::Record(Box::new(record)))

@@ -122,14 +122,14 @@ impl World {
         self.drops().chain(has_checked.then_some(Evidence::Assertion)).collect()
     }
 
-    /// The first fault that has come to nothing, or that is this cluster's caller's and has yet to act, with its time.
-    pub fn first_missed_fault(&self, now_ns: u64) -> Option<(u64, String)> {
+    /// The faults that have come to nothing, or that are this cluster's caller's and have yet to act, with their times.
+    pub fn missed_faults(&self, now_ns: u64) -> BTreeSet<(u64, String)> {
         let evidence = self.evidence();
         let may_be_met = |needed: &Evidence| evidence.contains(needed) || self.plan.is_spread();
         let stands = |debt: &Claim| debt.done_ns[1] >= now_ns && !debt.unless.as_ref().is_some_and(may_be_met);
         let debts = self.debts_of_members().chain(self.debts_of_faults_so_far());
         let missed = debts.filter(|debt| debt.cause == Cause::MissedFault && stands(debt));
-        missed.map(|debt| (debt.done_ns[0], debt.reason)).min()
+        missed.map(|debt| (debt.done_ns[0], debt.reason)).collect()
     }
 
     fn waiver_of_format(&self) -> Option<Waiver> {
