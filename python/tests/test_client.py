@@ -326,6 +326,7 @@ def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm,
         cluster.wipe("n0")
         cluster.shutdown("n1", grace=5)
         cluster.reboot("n1")
+        cluster.may_fail()
         report = cluster.wait()
         assert [line.text for line in cluster.logs()] == ["2031-yes"]
     assert (report.outcome, report.seed) == ("incomplete", 7)
@@ -403,6 +404,7 @@ def test_exec_passes_on_input_and_failure(cluster: Cluster) -> None:
 
 
 def test_the_limit_ends_an_advance(cluster: Cluster) -> None:
+    cluster.may_fail()
     with pytest.raises(ClusterEnded) as ended:
         cluster.advance(7200)
     assert ended.value.report.outcome == cluster.wait().outcome == "timeout"

@@ -22,13 +22,14 @@ pytestmark = pytest.mark.episode("free.toml")
 
 def test_unseen(cluster): cluster.advance(10)
 def test_before(cluster): cluster.advance(1)
-def test_report(cluster): assert cluster.wait().outcome == "fail"
+def test_report(cluster): assert (cluster.may_fail(), cluster.wait().outcome) == (None, "fail")
+def test_unseen_though_it_read_the_report(cluster): assert cluster.wait().outcome == "fail"
 def test_unseen_after_another_saw_it(cluster): cluster.advance(10)
 def test_removed(cluster): cluster.advance(10), cluster.remove()
 
 def test_unseen_after_an_earlier_copy_saw_it(cluster):
     with cluster.fork() as copy:
-        copy.wait()
+        copy.may_fail(), copy.wait()
     cluster.advance(10)
 
 @pytest.fixture
@@ -49,9 +50,10 @@ def test_report_in_a_teardown(finished): pass
 def ended(cluster): cluster.wait()
 
 def test_unseen_after_a_fixture_saw_it(ended): pass
-def test_report_after_a_fixtures(ended, cluster): cluster.status()
+def test_report_after_a_fixtures(ended, cluster): cluster.may_fail(), cluster.status()
 
 def test_report_of_a_copy(cluster):
+    cluster.may_fail()
     cluster.advance(10)
     with cluster.fork() as copy:
         assert copy.wait().outcome == "fail"
@@ -61,6 +63,7 @@ def test_unseen_behind_a_line(cluster): cluster.wait_for_log("next", step=10), c
 
 @pytest.mark.episode("judged.toml")
 def test_raised(cluster):
+    cluster.may_fail()
     with pytest.raises(ClusterEnded):
         cluster.advance(10)
 
@@ -68,7 +71,7 @@ def test_raised(cluster):
 def test_crash(cluster): cluster.advance(10)
 
 @pytest.mark.episode("free.toml", vars={"act": "exit 8"})
-def test_crash_in_a_report(cluster): cluster.wait()
+def test_crash_in_a_report(cluster): cluster.wait(), cluster.may_fail()
 
 @pytest.mark.episode("free.toml", vars={"act": "exit 7"})
 def test_crash_in_a_teardown(settled): pass
@@ -83,26 +86,25 @@ def test_missed_fault(cluster): cluster.advance(10)
 def test_unseen_after_a_copy_saw_an_earlier_crash(cluster):
     cluster.advance(1)
     with cluster.fork() as copy:
-        copy.wait()
+        copy.may_fail(), copy.wait()
     cluster.advance(10)
 
 @pytest.mark.episode("two.toml", vars={"act": "exit 9"})
 def test_second_crash(cluster):
-    cluster.advance(1)
+    cluster.advance(1), cluster.may_fail()
     with cluster.fork() as copy:
-        copy.wait()
-    cluster.advance(10)
+        copy.advance(10)
 
 @pytest.mark.episode("two.toml", vars={"act": "true"})
 def test_same_crash_again(cluster):
-    cluster.advance(1)
+    cluster.advance(1), cluster.may_fail()
     with cluster.fork() as copy:
-        copy.wait()
-    cluster.restart("n")
-    cluster.advance(1)
+        copy.restart("n")
+        copy.advance(1)
 
 @pytest.mark.episode("two.toml")
 def test_report_of_a_copy_of_a_copy(cluster):
+    cluster.may_fail()
     cluster.advance(10)
     with cluster.fork() as copy, copy.fork() as further:
         further.wait()
@@ -138,7 +140,7 @@ def test_unended_before_the_limit(cluster): cluster.wait_for_log("next", within=
 def test_still_being_written(cluster): cluster.advance(2.5)
 
 @writing("free.toml", "HALF > /run/lockstep/assertions")
-def test_report(cluster): assert cluster.wait().outcome != "pass"
+def test_report(cluster): assert cluster.wait().outcome != "pass"; cluster.may_fail()
 
 @writing("free.toml", "(printf %4096s heal=true; sleep 1h) | dd bs=4096 iflag=fullblock of=/run/lockstep/fault")
 def test_fault(cluster): cluster.advance(10)
@@ -159,12 +161,14 @@ def lose_host(farm, cluster, member):
 def test_lost_host(cluster, lockstep_farm): lose_host(lockstep_farm, cluster, "m")
 
 def test_logs_tell_of_the_loss(cluster, lockstep_farm):
+    cluster.may_fail()
     lose_host(lockstep_farm, cluster, "n")
     lines = cluster.logs()
     assert next(lines).text == "next"
     pytest.raises(ClusterEnded, next, lines)
 
 def test_logs_that_break_go_on(cluster, lockstep_farm, monkeypatch):
+    cluster.may_fail()
     lose_host(lockstep_farm, cluster, "n")
     whole = cluster._connection.lines
     def broken(count):
@@ -182,7 +186,9 @@ def test_removed_by_others(cluster, lockstep_farm):
         for each in other.clusters():
             other.cluster(each.id).remove()
 
-def test_its_source_boots_again(cluster): assert (cluster.now, cluster.wait().reason) == (1, 'n exited with 1')
+def test_its_source_boots_again(cluster):
+    cluster.may_fail()
+    assert (cluster.now, cluster.wait().reason) == (1, 'n exited with 1')
 """
 
 
@@ -195,13 +201,13 @@ def episodes(pytester: pytest.Pytester) -> None:
     pytester.makefile(".toml", lenient=EPISODE + "may_crash = true", missing=EPISODE + missing)
 
 
-def test_what_would_fail_a_run_fails_a_test_unless_it_read_a_report(pytester: pytest.Pytester) -> None:
+def test_what_would_fail_a_run_fails_a_test_unless_its_body_says_that_it_may(pytester: pytest.Pytester) -> None:
     pytester.makepyfile(TESTS)
     result = pytester.runpytest_subprocess()
-    result.assert_outcomes(failed=13, errors=3, passed=12, warnings=0)
+    result.assert_outcomes(failed=14, errors=3, passed=12, warnings=0)
     result.stdout.fnmatch_lines(["*did not pass: m exited with 9*", "*did not pass: n exited with 1*"])
     result.stdout.fnmatch_lines(
-        ["the cluster broke 'one leader'*", "*did not pass: m exited with 7*", *["FAILED *test_unseen*"] * 7]
+        ["the cluster broke 'one leader'*", "*did not pass: m exited with 7*", *["FAILED *test_unseen*"] * 8]
     )
     result.stdout.fnmatch_lines(["the cluster could not be checked: *history*", "*at the limit*", "FAILED *unchecked*"])
     result.stdout.fnmatch_lines(
@@ -245,7 +251,7 @@ def test_bad_start(lockstep_farm):
     with lockstep_farm.start("free.toml", until=10): pass
 
 def test_copy_that_reports(cluster):
-    with cluster.fork() as copy: copy.wait()
+    with cluster.fork() as copy: copy.wait(), copy.may_fail()
 
 def test_copy_that_is_removed(cluster):
     with cluster.fork() as copy: copy.advance(10), copy.remove()
@@ -253,7 +259,7 @@ def test_copy_that_is_removed(cluster):
 def test_copy_whose_source_reports(cluster):
     cluster.advance(10)
     with cluster.fork() as copy: copy.advance(1)
-    cluster.wait()
+    cluster.wait(), cluster.may_fail()
 
 def test_bad_skip(cluster): cluster.advance(10), pytest.skip()
 def test_bad_xfail(cluster): cluster.advance(10), pytest.xfail()
@@ -595,7 +601,10 @@ def test_bad(cluster):
 @pytest.fixture
 def ask(lockstep_farm):
     ours, theirs = CONTEXT.Pipe()
-    worker = CONTEXT.Process(target=lambda: theirs.send(lockstep_farm.start(theirs.recv()).wait().outcome))
+    def work():
+        cluster = lockstep_farm.start(theirs.recv())
+        cluster.may_fail(), theirs.send(cluster.wait().outcome)
+    worker = CONTEXT.Process(target=work)
     worker.start(), theirs.close()
     yield lambda episode: ours.send(episode) or ours.recv()
     worker.join()
