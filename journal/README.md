@@ -166,6 +166,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Reading episode files](episode-files.md)
 - [Folders and lists of episode files](folders-of-episodes.md)
 - [The Python client](python-client.md)
+- [When a cluster's failure fails a pytest test](excusing-a-cluster.md)
 - [Real pipes for `exec`, and output that outlasts its command](exec-pipes.md)
 - [Connections that are kept alive](idle-connections.md)
 - [Commands on very large episodes](large-outputs.md)
