@@ -27,4 +27,6 @@ The cost is that a client which keeps exiting beside a server that was left down
 
 ## What it cannot see
 
+A loop that a drawn fault causes shortly before a verdict member's exit is `untried`, so a sweep whose other branches pass still exits with 0. A `duration` finds it.
+
 A loop whose every run meets the beginning or end of some fault has no error that counts. Nor is a service looping while it is in a run that is twice as long as its last two, however often that recurs.

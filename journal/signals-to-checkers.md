@@ -19,7 +19,7 @@ Five bugs stayed open, and their files show pairs of runs that are the same call
 A signal other than `STOP` or `CONT` that reaches a verdict member or a test command leaves no pass, unless the fault says `expected = true`. The kernel reports whom it reached, and the ledger does the rest.
 The same key replaces the stack pointers: a signal that asks for no end excuses one within 2 s, or within 90 s with the key. The guesses are in 0ff946fc, in `machine/reactions.rs` and `machine/signal_faults.rs`.
 
-`no_drawn_script_passes_after_any_signal_that_is_not_expected` nests drivers in shells, wrappers, pipelines, jobs and traps, and sends all 29 signals. It fails on 0ff946fc.
+`no_drawn_script_passes_after_any_signal_that_is_not_expected` nests drivers in shells, wrappers, pipelines, jobs and traps, and sends all 29 signals. On 0ff946fc it stops at a script that passes after all six of its signals.
 
 ## Choices within it
 
