@@ -113,6 +113,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [A ledger of what a run owes](ledger.md)
 - [One life for each member](members-lives.md)
 - [`untried` as an outcome, and one conclusion for a batch](one-conclusion.md)
+- [The whole plan, and one run of the file](whole-plan.md)
 - [A run has a set of failures](sets-of-failures.md)
 - [Time from set-up](time-from-set-up.md)
 - [What the ledger and the guards cost](cost-of-the-ledger-and-the-guards.md)

@@ -91,6 +91,8 @@ Forbidding every gap to shrink was rejected: a fault that only delays the others
 
 ## Every plan of a retry
 
+The plans that were taken from the new file have since been replaced by [the whole plan, and one run of the file](whole-plan.md).
+
 Each fault comes as long after a line as it did in the failure, if there was one in the 5 s before it. For that a run is made fault by fault: it runs with the faults so far, finds the next one's line,
 and is replayed up to there. A failure of such a run counts only if it came before that next fault was due, going by its distance from the one before. Members of one table change places if their lines show that they have changed roles. Where faults hit several members of a zone, only whole zones with like members do, or members of one. If the line never comes, an earlier one
 serves, or else the fault keeps its distance from the one before; the output says how many found theirs. Faults and undoings that had one time keep one time. One run has the failure's seed, and the others new ones.

@@ -9,3 +9,4 @@
 - **What is left:** The times are a sample. The first script's bug of 0.2 s is now found. One of 40 ms still lies between them, as `reproducers/open/retry-says-fixed-of-a-bug-that-moves-silently.sh` shows.
   One that is open up to the run's end gives the same results as a correct program with a last check.
   No sample can close that. A program may fail only after a fault at one instant that it computes, and run exactly as a correct one under every other plan.
+- **Since then:** It stays a limit. `fixed` prints the widest gap between the times that the new programs survived, and the times near a run's ends at which a failure was excused.

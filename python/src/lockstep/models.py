@@ -311,6 +311,10 @@ class Retry(BaseModel, frozen=True):
     failure: Failure
     before: Rate
     after: Rate
+    file: Rate
+    untried_ns: tuple[int, int] | None
+    early_failures_ns: list[int]
+    late_failures_ns: list[int]
     chance: float
     folders: list[Path]
 

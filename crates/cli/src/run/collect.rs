@@ -16,7 +16,9 @@ use crate::{
 };
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::maybe_done};
 use itertools::Itertools;
-use lockstep_api::{Batch, Client, ClusterId, ErrorKind, FailureGroup, Outcome, Report, Verdict, results, word};
+use lockstep_api::{
+    Batch, Client, ClusterId, ErrorKind, FailureGroup, Outcome, Report, Verdict, WholePlan, results, word,
+};
 use lockstep_episode::Episode;
 use std::{collections::HashSet, path::Path, pin::pin, time::Duration};
 use tokio::sync::Notify;
@@ -263,6 +265,13 @@ impl Ended<'_> {
             let alone = branch.filter(|_| !passed).map(|branch| branch_alone(fetched.draft.path(), episode, branch));
             if let Some(Ok(alone)) = &alone {
                 fetched.draft.folder.write_episode(alone)?;
+            }
+            if matches!(report.outcome, Outcome::Fail | Outcome::Timeout) {
+                let ran = || results::read_episode(fetched.draft.path()).ok();
+                let whole = alone.clone().map_or_else(|| episode.cloned().or_else(ran), Result::ok);
+                // A replay may be that of a run which was shrunk, or which ended before its fork.
+                let is_replay = episode.is_some_and(|episode| episode.follow.is_some());
+                fetched.draft.folder.write_plan(whole.filter(|_| !is_replay).as_ref().map(WholePlan::of))?;
             }
             lost_members = fetched.lost_members;
             let damage = fetched.lack.as_ref().map(|lack| format!("{about}: {lack}"));

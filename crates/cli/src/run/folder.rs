@@ -8,7 +8,7 @@ use crate::exit::{Failure, Result};
 use itertools::Itertools;
 pub use lockstep_api::results::RECORD;
 use lockstep_api::{
-    ClusterId, FailureKind, Finding, Record, Report,
+    ClusterId, FailureKind, Finding, Record, Report, WholePlan,
     results::{self, RECORD_VERSION},
     saved,
 };
@@ -30,6 +30,8 @@ use tempfile::TempDir;
 pub const OUT: &str = "out";
 pub const REPORT: &str = "report.json";
 pub const BRANCH: &str = "branch.toml";
+pub const PLAN: &str = "plan.json";
+const PLAN_VERSION: u32 = 1;
 pub const WARPS: &str = "warps.jsonl";
 /// Marks what a search, a shrink or a retry found. It may have taken hours, so nothing is written over it.
 pub const FINDING: &str = "finding.json";
@@ -43,6 +45,14 @@ struct RecordFile {
     /// All else that the run wrote, but for its report.
     #[serde(default)]
     files: Vec<Listed>,
+}
+
+/// `plan.json`, which a run that failed has for `retry`.
+#[derive(Serialize, Deserialize)]
+struct PlanFile {
+    version: u32,
+    /// Null if whoever saved the results could not know it.
+    plan: Option<WholePlan>,
 }
 
 /// A saved cluster's is temporary.
@@ -156,6 +166,33 @@ impl ResultFolder {
     /// Writes a failing branch as an episode file of its own.
     pub fn write_episode(&self, episode: &Episode) -> Result<()> {
         self.write(BRANCH, episode.to_toml())
+    }
+
+    pub fn write_plan(&self, plan: Option<WholePlan>) -> Result<()> {
+        self.write(PLAN, serde_json::to_string(&PlanFile { version: PLAN_VERSION, plan })? + "\n")
+    }
+
+    /// The whole plan of the run, if it is known.
+    pub fn plan(&self) -> Result<Option<WholePlan>> {
+        let path = self.0.join(PLAN);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(self.plan_as_it_ran()),
+            bytes => bytes.map_err(Failure::bad_path(&path))?,
+        };
+        match serde_json::from_slice(&bytes).map_err(Failure::bad_path(&path))? {
+            PlanFile { version: PLAN_VERSION, plan } => Ok(plan),
+            PlanFile { version, .. } => {
+                Err(Failure::bad_path(&path)(format!("this build cannot read version {version}")))
+            }
+        }
+    }
+
+    /// For a saved cluster, and for results of 0ff946fc. A finding may have been shrunk, and a branch that ended before
+    /// its fork has only the trunk's episode, under the trunk's name.
+    fn plan_as_it_ran(&self) -> Option<WholePlan> {
+        let ran = results::read_episode(&self.0).ok()?;
+        let is_its_own = self.report().is_none_or(|report| report.name == ran.name);
+        (is_its_own && !self.is_finding()).then(|| WholePlan::of(&ran))
     }
 
     /// A folder that is not whole has none.

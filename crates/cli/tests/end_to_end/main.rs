@@ -96,6 +96,7 @@ mod replay_pauses;
 mod reports;
 mod result_folders;
 mod result_moves;
+mod retries;
 mod run;
 mod saved_clusters;
 mod search;

@@ -53,7 +53,7 @@ pub use position::{FarmId, Position};
 pub use report::{AppliedFault, DrawnFaults, Notice, Pauses, Report};
 pub use search::{
     Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, MemberTree, NoVerdict, NoVerdictKind, Outcomes,
-    Rate, Retried, RetrySettings, SearchSettings, SearchStatus, SignCount,
+    Rate, Retried, RetrySettings, SearchSettings, SearchStatus, SignCount, WholePlan,
 };
 pub use space::Space;
 pub use team::Team;

@@ -1,6 +1,7 @@
 //! Searches: batches that choose their next runs by the results of their last.
 
 use crate::{ClusterId, Outcome, Record};
+use lockstep_episode::{Episode, Fault, ForkPoint};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -27,6 +28,32 @@ pub struct RetrySettings {
     /// How many runs each of the two episodes gets. Without it 30, and up to 300 while the first fails too seldom to tell.
     #[schema(minimum = 1, maximum = 1000)]
     pub runs: Option<u32>,
+    /// The failed run's whole plan, as in its folder's `plan.json`. Without it a retry never concludes `fixed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<WholePlan>,
+}
+
+/// All faults that a run was to have: its trunk's and its branch's, before any shrink, and also those that never came.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WholePlan {
+    /// These three are as in an episode.
+    pub faults: Vec<Fault>,
+    pub as_branch: Vec<ForkPoint>,
+    pub after_setup: bool,
+}
+
+impl WholePlan {
+    /// That of an episode with no branches.
+    pub fn of(episode: &Episode) -> Self {
+        Self { faults: episode.faults.clone(), as_branch: episode.as_branch.clone(), after_setup: episode.after_setup }
+    }
+
+    /// An episode with this in place of its own plan.
+    pub fn on(&self, episode: &Episode) -> Episode {
+        let Self { faults, as_branch, after_setup } = self.clone();
+        Episode { faults, as_branch, after_setup, follow: None, ..episode.clone() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -221,6 +248,18 @@ pub struct Retried {
     /// With the programs that it had, and with the new ones.
     pub before: Rate,
     pub after: Rate,
+    /// The branches of the second episode, as a batch would run them. Only the failure in question counts in those.
+    #[serde(default)]
+    pub file: Rate,
+    /// The widest range of times at which the faults may begin, and did so in no run that the new programs passed.
+    #[serde(default)]
+    pub untried_ns: Option<[u64; 2]>,
+    /// With no `fork_at`, earlier times of the faults at which both programs failed that way. They count as set-up.
+    #[serde(default)]
+    pub early_failures_ns: Vec<u64>,
+    /// Times of the faults in the run's last quarter at which the new programs failed that way. They count as a last check.
+    #[serde(default)]
+    pub late_failures_ns: Vec<u64>,
     /// If the two failed equally often, the chance that no more than this share of the failures would be the new ones'.
     pub chance: f64,
     pub conclusion: Conclusion,
@@ -250,7 +289,8 @@ impl Rate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Conclusion {
-    /// The new programs never failed that way, and the old ones did too often for that to be chance.
+    /// The new programs never failed that way, in the failure's whole plan or in a branch of their own episode either,
+    /// and the old ones did too often for that to be chance.
     Fixed,
     StillFails,
     /// The new programs failed in a way in which the old ones did not.
@@ -277,6 +317,9 @@ pub struct Finding {
     pub faults: u32,
     /// Shrinking has ended: no single fault can be dropped.
     pub shrunk: bool,
+    /// The plan of the run that was shrunk to this one, if it is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<WholePlan>,
 }
 
 /// How a run failed.

@@ -106,7 +106,8 @@ fn first_ns(spans: &[Span], nth: usize, is_such: fn(&Action) -> bool) -> u64 {
     after(spans, nth).filter(is_it).map(|later| later.at_ns).min().unwrap_or(u64::MAX)
 }
 
-fn until_ns(spans: &[Span], nth: usize, latency_ns: u64) -> u64 {
+/// When a fault is over, by its own undoing or by any other.
+pub fn until_ns(spans: &[Span], nth: usize, latency_ns: u64) -> u64 {
     ending(spans, nth, latency_ns).map_or(u64::MAX, |ending| ending.at_ns)
 }
 

@@ -59,6 +59,10 @@ impl Search {
                 retry.hear(trial, run, record, || self.tally.sift(record));
                 retry.runs().any(|run| run == cluster)
             }),
+            (Purpose::File { trunk }, _) => self.retry.as_mut().is_some_and(|retry| {
+                retry.hear_of_file(trunk, branch, run, record);
+                retry.runs().any(|run| run == cluster)
+            }),
             (Purpose::Explore { sweep }, _) if could_not_follow => {
                 self.orphans.push_back(Orphan { sweep, plan, follow: None });
                 false
@@ -165,7 +169,9 @@ impl Search {
             is_counted |= known.is_some() || self.has_room();
             if let Some(found) = known.map(|place| &mut self.found[place]) {
                 found.finding.count += 1;
-                keep |= found.shrinker.offer(&self.base, failed);
+                if found.shrinker.offer(&self.base, failed) {
+                    (keep, found.finding.plan) = (true, Some(run.plan.whole(&self.base)));
+                }
             } else if self.has_room() {
                 self.add_finding(failed, bounds.clone(), elapsed, 1);
                 keep = true;
@@ -189,8 +195,10 @@ impl Search {
     /// `count` is how many branches have failed that way.
     fn add_finding(&mut self, failed: Failed, bounds: Bounds, elapsed: Duration, count: u64) {
         let (found_after_seconds, found_after_branches) = (elapsed.as_secs_f64(), self.status.branches);
-        let first = failed.run.finding(failed.failure.clone());
-        let finding = Finding { found_after_seconds, found_after_branches, count, ..first };
+        let first = failed.run.finding(&self.base, failed.failure.clone());
+        // What a shrink is given may have been shrunk before, or have ended before its fork.
+        let plan = if self.settings.goal == Goal::Shrink { self.given_plan.clone() } else { first.plan.clone() };
+        let finding = Finding { found_after_seconds, found_after_branches, count, plan, ..first };
         self.found.push(Found { finding, shrinker: Shrinker::new(&self.base, failed, bounds) });
     }
 }

@@ -32,7 +32,7 @@ pub use watch::Running;
 use explore::Explorer;
 use ledger::{Ledger, Orphan};
 use lockstep_api::{
-    ClusterId, Coverage, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus,
+    ClusterId, Coverage, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus, WholePlan,
 };
 use lockstep_episode::{Episode, MAX_MUTES};
 use lockstep_record::{Assertion, AssertionKind, AssertionTable};
@@ -78,6 +78,9 @@ pub struct Search {
     /// The failure that it is to shrink, if it was told.
     #[serde(default)]
     wanted: Option<FailureKind>,
+    /// The whole plan of that failure's run, if it was told.
+    #[serde(default)]
+    given_plan: Option<WholePlan>,
     /// Each driver finds these out anew.
     #[serde(skip)]
     lost: Vec<Lost>,
@@ -115,6 +118,10 @@ enum Purpose {
     },
     Retry {
         trial: u32,
+    },
+    /// A retry runs this trunk of the new episode as it is.
+    File {
+        trunk: u16,
     },
     /// Have a finding's results again.
     Recover {
@@ -156,6 +163,7 @@ impl Search {
             overruns: Vec::new(),
             retry: None,
             wanted: None,
+            given_plan: None,
             lost: Vec::new(),
             is_closed: false,
         }
@@ -172,11 +180,12 @@ impl Search {
         match (self.settings.goal, meant.next()) {
             (Goal::Retry, Some(first)) => {
                 let (old, record) = setup::in_times_of(new, old.clone(), settings.record.clone());
-                let (old, settings) = (&old, &RetrySettings { record, failure: None, runs: settings.runs });
+                let (old, plan) = setup::in_one_time(old, settings.plan.as_ref(), record.setup_ns);
+                let settings = &RetrySettings { record, failure: None, runs: settings.runs, plan };
                 self.base.after_setup = old.after_setup;
-                Self { retry: Some(Retry::new(old, new, settings, first, meant.collect())), ..self }
+                Self { retry: Some(Retry::new(&old, new, settings, first, meant.collect())), ..self }
             }
-            (_, wanted) => Self { wanted, ..self },
+            (_, wanted) => Self { wanted, given_plan: settings.plan.clone(), ..self },
         }
     }
 
@@ -253,7 +262,12 @@ impl Search {
 
     fn next_look(&mut self) -> Option<(Purpose, Job, Vec<Plan>)> {
         if let Some(retry) = &mut self.retry {
-            return retry.next().map(|(trial, job, plan)| (Purpose::Retry { trial }, job, vec![plan]));
+            let trial = retry.next().map(|(trial, job, plan)| (Purpose::Retry { trial }, job, vec![plan]));
+            return trial.or_else(|| {
+                let (trunk, job) = retry.next_of_file()?;
+                let plans = vec![Plan::default(); job.episode.branches.len().max(1)];
+                Some((Purpose::File { trunk }, job, plans))
+            });
         }
         if self.settings.goal == Goal::Shrink {
             let job = Job { episode: self.base.clone(), follow: None };
@@ -301,7 +315,7 @@ impl Search {
             failure: failure::with_programs(&self.base, shrinker.best().failure.clone()),
             faults: shrinker.best().run.faults_that_happened() as u32,
             shrunk: shrinker.is_done(),
-            ..*finding
+            ..finding.clone()
         };
         let messages = |kinds: &[AssertionKind], missed: fn(&Assertion) -> bool| {
             let missed =

@@ -1,6 +1,6 @@
 //! Runs: what a search asks for, and what it remembers of each.
 
-use lockstep_api::{ClusterId, FailureKind, Finding, NoVerdictKind};
+use lockstep_api::{ClusterId, FailureKind, Finding, NoVerdictKind, WholePlan};
 use lockstep_episode::{Action, Episode, Fault, ForkPoint, Span};
 use lockstep_record::{Cause, EventKind, Notice, Outcome, Record, signs::Sign};
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,7 @@ impl Job {
 }
 
 /// All in which one run of a search differs from another.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Plan {
     pub seed: Option<u64>,
     /// In the order of their starts.
@@ -80,6 +80,20 @@ impl Plan {
     pub fn alone(&self, base: &Episode) -> Episode {
         let faults = Span::flatten(&self.spans);
         Episode { faults, seed: self.seed, as_branch: self.forks.clone(), follow: None, ..base.clone() }
+    }
+
+    pub fn whole(&self, base: &Episode) -> WholePlan {
+        WholePlan { faults: Span::flatten(&self.spans), as_branch: self.forks.clone(), after_setup: base.after_setup }
+    }
+
+    /// The time of the first fault or fork that only one of two plans has.
+    pub fn same_until_ns(&self, other: &Self) -> u64 {
+        fn first_ns<T: PartialEq>(one: &[T], other: &[T], at_ns: fn(&T) -> u64) -> u64 {
+            let same = one.iter().zip(other).take_while(|(one, other)| one == other).count();
+            one.get(same).into_iter().chain(other.get(same)).map(at_ns).min().unwrap_or(u64::MAX)
+        }
+        let faults_ns = first_ns(&Span::flatten(&self.spans), &Span::flatten(&other.spans), |fault| fault.at_ns);
+        faults_ns.min(first_ns(&self.forks, &other.forks, |fork| fork.at_ns))
     }
 
     /// Its episode: the faults of `base`, and those of its own that come before a time.
@@ -125,8 +139,8 @@ impl Run {
         self
     }
 
-    /// It as the first that failed this way.
-    pub fn finding(&self, failure: FailureKind) -> Finding {
+    /// It as the first that failed this way. It must have all its faults itself.
+    pub fn finding(&self, base: &Episode, failure: FailureKind) -> Finding {
         let (cluster, faults) = (self.cluster, self.faults_that_happened() as u32);
         let (found_after_seconds, found_after_branches, shrunk) = Default::default();
         Finding {
@@ -138,6 +152,7 @@ impl Run {
             faults_found: faults,
             faults,
             shrunk,
+            plan: Some(self.plan.whole(base)),
         }
     }
 

@@ -4,6 +4,7 @@
 //! recording has that run's set-up, so it goes out in cluster time, and can start from kept trunks like any other.
 
 use crate::run::Job;
+use lockstep_api::WholePlan;
 use lockstep_episode::Episode;
 use lockstep_record::Record;
 
@@ -27,15 +28,32 @@ pub fn counted_from(setup_ns: u64, mut record: Record) -> Record {
 }
 
 /// A run's results are in cluster time. This has them count from its set-up if `file` does, unless a fault came before that.
-pub fn in_times_of(file: &Episode, mut ran: Episode, record: Record) -> (Episode, Record) {
+pub fn in_times_of(file: &Episode, ran: Episode, record: Record) -> (Episode, Record) {
     let fits =
         |setup_ns: &u64| file.after_setup && !ran.after_setup && ran.faults.iter().all(|it| it.at_ns >= *setup_ns);
     let Some(setup_ns) = record.setup_ns.filter(fits) else { return (ran, record) };
-    let faults_ns = ran.faults.iter_mut().map(|fault| &mut fault.at_ns);
-    for at_ns in faults_ns.chain(ran.as_branch.iter_mut().map(|fork| &mut fork.at_ns)) {
+    (counting_from(setup_ns, ran), counted_from(setup_ns, record))
+}
+
+fn counting_from(setup_ns: u64, mut episode: Episode) -> Episode {
+    let faults_ns = episode.faults.iter_mut().map(|fault| &mut fault.at_ns);
+    for at_ns in faults_ns.chain(episode.as_branch.iter_mut().map(|fork| &mut fork.at_ns)) {
         *at_ns = at_ns.saturating_sub(setup_ns);
     }
-    (Episode { after_setup: true, ..ran }, counted_from(setup_ns, record))
+    Episode { after_setup: true, ..episode }
+}
+
+/// Has a run and its whole plan count their times from the same moment.
+pub fn in_one_time(ran: Episode, plan: Option<&WholePlan>, setup_ns: Option<u64>) -> (Episode, Option<WholePlan>) {
+    let Some(whole) = plan.map(|plan| plan.on(&ran)) else { return (ran, None) };
+    let (ran, whole) = match (setup_ns, whole.after_setup, ran.after_setup) {
+        (Some(setup_ns), true, false) => (ran, whole.with_setup_at(setup_ns)),
+        (Some(setup_ns), false, true) => (ran, counting_from(setup_ns, whole)),
+        // It failed in its set-up, so none of its faults came.
+        (None, true, _) => (Episode { after_setup: true, faults: Vec::new(), ..ran }, whole),
+        _ => (ran, whole),
+    };
+    (ran, Some(WholePlan::of(&whole)))
 }
 
 impl Job {

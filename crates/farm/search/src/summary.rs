@@ -5,22 +5,27 @@ use lockstep_api::{
     Conclusion, CoreSeconds, Finding, Goal, NoVerdict, NoVerdictKind, Rate, Retried, SearchStatus,
     text::{counted, seconds},
 };
+use lockstep_episode::units::format_duration;
 
 /// If a sign was new after this share of the branches, more are likely to come.
 const STILL_RISING: f64 = 0.5;
 /// With fewer branches than this, the signs say nothing yet.
 const FEW_BRANCHES: u64 = 100;
 const MODULES_LISTED: usize = 20;
+const TIMES_LISTED: usize = 10;
 
 pub fn counts(status: &SearchStatus) -> String {
     let shrinking = format!("{} to shrink", counted(status.shrink_runs, "run"));
-    if let Some(Retried { before, after, .. }) = &status.retry {
+    if let Some(Retried { before, after, file, .. }) = &status.retry {
+        let in_file =
+            (file.failed > 0).then(|| format!(", and in {} of the file", counted(file.failed.into(), "branch")));
         return format!(
-            "failed in {} of {} before, and {} of {} after",
+            "failed in {} of {} before, and {} of {} after{}",
             before.failed,
             before.runs(),
             after.failed,
-            after.runs()
+            after.runs(),
+            in_file.unwrap_or_default()
         );
     } else if status.goal == Goal::Shrink {
         return shrinking;
@@ -100,6 +105,8 @@ pub fn remarks(status: &SearchStatus) -> Vec<String> {
     if let Some(retried) = &status.retry {
         lines.push(format!("the failure: {}", retried.failure.headline()));
         lines.extend([("before", &retried.before), ("after", &retried.after)].map(|(when, of)| rate(when, of)));
+        lines.extend((retried.file.runs() > 0).then(|| rate("the file as it is", &retried.file)));
+        lines.extend(limits(retried));
         lines.push(conclusion(retried));
     } else if status.goal != Goal::Shrink {
         for (what, messages) in [("never reached", &status.never_reached), ("never true", &status.never_true)] {
@@ -168,15 +175,32 @@ fn rate(when: &str, of: &Rate) -> String {
     [failed, others].into_iter().chain((of.cued_faults > 0).then_some(cues)).filter(|text| !text.is_empty()).join("; ")
 }
 
+/// What `fixed` does not cover.
+fn limits(retried: &Retried) -> Vec<String> {
+    let time = |at_ns: &u64| format_duration(at_ns - at_ns % 1_000_000);
+    let excused = |times_ns: &[u64], who: &str, excuse: &str| {
+        let more = times_ns.len().checked_sub(TIMES_LISTED).filter(|more| *more > 0).map(|more| format!("{more} more"));
+        let times = times_ns.iter().take(TIMES_LISTED).map(time).chain(more).join(", ");
+        (!times.is_empty()).then(|| format!("{who} fail that way if the faults begin at {times}; {excuse}"))
+    };
+    let untried = retried.untried_ns.map(|[from_ns, until_ns]| {
+        let gap = format!("{} between {} and {}", time(&(until_ns - from_ns)), time(&from_ns), time(&until_ns));
+        format!("the widest gap in which the faults were not tried is the {gap}; more --runs narrow it")
+    });
+    let early = "that counts as set-up, since the file has no `fork_at` to say when faults may come";
+    let early = excused(&retried.early_failures_ns, "both programs", early);
+    let late = excused(&retried.late_failures_ns, "the new programs", "that counts as the run's last check");
+    [early, late, untried].into_iter().flatten().filter(|_| retried.conclusion == Conclusion::Fixed).collect()
+}
+
 pub fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -> String {
     let why = |of: &Rate| of.no_verdict_reason.clone().unwrap_or_else(|| "time was up; raise --for".to_owned());
     match conclusion {
         Conclusion::Fixed => format!("it no longer fails that way; the chance that this is luck is {chance:.1e}"),
         Conclusion::StillFails => "it still fails that way".to_owned(),
         Conclusion::FailsOtherwise => "it fails in a way in which the old programs did not".to_owned(),
-        Conclusion::NoVerdict => {
-            format!("runs of the new programs got no verdict, which could hide it: {}", why(after))
-        }
+        Conclusion::NoVerdict if after.no_verdict_reason.is_none() => format!("not all runs ended: {}", why(after)),
+        Conclusion::NoVerdict => format!("the new programs' runs do not show a fix: {}", why(after)),
         Conclusion::TooSeldom if before.no_verdict * 2 > before.runs() => {
             format!("the old programs failed too seldom to tell, since most runs got no verdict: {}", why(before))
         }

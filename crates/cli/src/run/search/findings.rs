@@ -17,7 +17,7 @@ use crate::{
 };
 use futures_util::TryStreamExt;
 use itertools::Itertools;
-use lockstep_api::{Client, ClusterId, ErrorKind, Goal, Report, SearchStatus, results};
+use lockstep_api::{Client, ClusterId, ErrorKind, Finding, Goal, Report, SearchStatus, WholePlan, results};
 use lockstep_episode::folder_name;
 use lockstep_search::summary;
 use serde_json::{Value, json};
@@ -44,6 +44,7 @@ struct Kept {
     cluster: ClusterId,
     finding: Value,
     is_failure: bool,
+    plan: Option<WholePlan>,
     /// Its last words, and how it was found.
     notes: [String; 2],
     /// A run with no verdict may have been lost with its host.
@@ -197,8 +198,9 @@ impl Findings<'_> {
         let failures = (1..).zip(&status.findings).map(|(nth, finding)| Kept {
             name: if status.goal == Goal::Shrink { status.name.clone() } else { format!("{failed}{nth}") },
             cluster: finding.cluster,
-            finding: json!(finding),
+            finding: json!(Finding { plan: None, ..finding.clone() }),
             is_failure: true,
+            plan: finding.plan.clone(),
             notes: [harmless(&finding.failure.words()).into_owned(), summary::note(finding, status)],
             report: Err(String::new()),
         });
@@ -207,6 +209,7 @@ impl Findings<'_> {
             cluster: kind.cluster,
             finding: json!(kind),
             is_failure: false,
+            plan: None,
             notes: [String::new(), summary::note_of_no_verdict(kind)],
             report: Err(String::new()),
         });
@@ -248,6 +251,9 @@ impl Findings<'_> {
                         let episode = episode?.named(name).with_draws(members.iter().map(|it| &it.draw_keys[..]));
                         fetched.draft.folder.write_episode(&episode)?;
                     }
+                }
+                if run.is_failure {
+                    fetched.draft.folder.write_plan(run.plan.clone())?;
                 }
                 fetched.draft.folder.mark_as_finding(&run.finding)?;
                 lost_members = fetched.lost_members;

@@ -112,9 +112,7 @@ impl Shrink {
             let (folder, record) = failed_run(&self.folder)?;
             let mut episode = Episode { spread: None, ..folder.replay()? };
             episode.follow.take_if(|_| record.not_replayable.is_some());
-            // With no recording to hold it to, a run may fail in some other way. And several tests may fail in one.
-            let must_tell = episode.follow.is_none() || folder.found_failure().is_some();
-            let retry = must_tell.then(|| settings(&folder, record, None)).transpose()?;
+            let retry = Some(settings(&folder, record, None)?);
             let episodes = vec![destination.spare(folder.path(), episode, "shrunk")?];
             let search = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
             Ok(Plan { episodes, results: Some(folder), search, retry })
@@ -131,8 +129,7 @@ impl Retry {
             let retry = Some(settings(&folder, record, runs)?);
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
-            let mut new = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
-            new.branches.retain(lockstep_episode::Branch::is_written);
+            let new = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             let search = SearchSettings { goal: Goal::Retry, for_ns };
             Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
         };
@@ -152,7 +149,7 @@ struct Plan {
 /// The signs are read anew: a run notes too few lines, and an earlier version read them by other rules.
 fn settings(folder: &ResultFolder, mut record: Record, runs: Option<u32>) -> Result<RetrySettings> {
     signs::read_all(folder.path(), &mut record, signs::Focus::Faults).map_err(Failure::bad_path(folder.path()))?;
-    Ok(RetrySettings { record, failure: folder.found_failure(), runs })
+    Ok(RetrySettings { record, failure: folder.found_failure(), runs, plan: folder.plan()? })
 }
 
 /// The results of one run that failed.

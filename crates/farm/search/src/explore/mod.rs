@@ -26,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 /// A job pays once to reach its state, and shares that among its branches.
 pub const BRANCHES_PER_JOB: u32 = 8;
 /// How their names begin.
-pub(crate) const BRANCH_STEM: &str = "search-";
+const BRANCH_STEM: &str = "search-";
 /// The share of jobs that grow from a boot and draw as a sweep does. They find what no sign points to.
 const BLIND_SHARE: f64 = 0.1;
 /// Where programs draw numbers or test commands are drawn, the share of the other jobs that add no fault, and only draw afresh.

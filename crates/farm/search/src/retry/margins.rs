@@ -4,6 +4,7 @@
 //! no fault nearer to that end is survived.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// How far a plan's faults are from an end of its run.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -20,6 +21,9 @@ struct Seen {
     least_survived_ns: Option<u64>,
     /// With the times of its faults, in words.
     deepest_failed: Option<(u64, String)>,
+    /// When the faults began in each run that failed.
+    #[serde(default)]
+    failed_ns: BTreeSet<u64>,
 }
 
 impl Margins {
@@ -35,9 +39,15 @@ impl Margins {
         seen.least_survived_ns = Some(seen.least_survived_ns.unwrap_or(depth_ns).min(depth_ns));
     }
 
-    pub fn note_failure(&mut self, margin: Margin, times: String) {
+    pub fn note_failure(&mut self, margin: Margin, start_ns: Option<u64>, times: String) {
         let (seen, depth_ns) = self.at(margin);
+        seen.failed_ns.extend(start_ns);
         seen.deepest_failed = seen.deepest_failed.take().max(Some((depth_ns, times)));
+    }
+
+    /// When the faults began in the runs that failed near the start, and in those near the end.
+    pub fn failures_ns(&self) -> [Vec<u64>; 2] {
+        self.0.each_ref().map(|seen| seen.failed_ns.iter().copied().collect())
     }
 
     /// The times of faults whose failure has no excuse.

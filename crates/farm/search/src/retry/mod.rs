@@ -4,20 +4,31 @@
 //! faults that it has placed, looks in that run for the next one's moment, and follows the run up to there.
 //!
 //! That the old programs fail shows that the aim is good for them, and not that it is for the new ones. So a trial of those
-//! goes on with every other plan that the faults could have, and passes only if all of them do.
+//! goes on with every other plan that the faults could have, and passes only if all of them do. One of those is the failed
+//! run's whole plan. Last, the new episode runs once as it is.
 
 mod bursts;
+mod conclusion;
 mod cues;
+mod file;
+mod gaps;
+mod lacks;
 mod margins;
 mod shifts;
 mod side;
 mod target;
+mod whole;
+
+pub use conclusion::chance_of_so_few;
 
 use crate::{
     failure::{self, Fingerprint},
     run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict, met},
 };
-use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
+use file::FileRun;
+use gaps::Gaps;
+use lacks::Lacks;
+use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, NoVerdictKind, RetrySettings};
 use lockstep_episode::{Episode, derive_seed, units::format_duration};
 use lockstep_record::{Cause, Outcome, Record};
 use margins::{Margin, Margins};
@@ -26,19 +37,25 @@ use shifts::{Shift, Times};
 use side::Side;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use target::{Aimed, Target};
+use whole::Whole;
 
 const MAX_RUNS: u32 = 1000;
 /// The least and most runs, unless the user says.
 const DEFAULT_RUNS: [u32; 2] = [30, 300];
-/// A fix is shown if chance would give its figures no more often than this.
-const SIGNIFICANCE: f64 = 0.05;
-/// Going on until the figures look good gives chance so many tries.
-const LOOKS: f64 = 8.0;
-const ROUNDING: f64 = 1e-9;
 
 #[derive(Serialize, Deserialize)]
 pub struct Retry {
     target: Target,
+    /// Results of 0ff946fc may lack it.
+    #[serde(default)]
+    whole: Option<Whole>,
+    /// A retry that 0ff946fc began has none.
+    #[serde(default)]
+    file: Option<FileRun>,
+    #[serde(default)]
+    recurrence: Recurrence,
+    #[serde(default)]
+    gaps: Gaps,
     failure: FailureKind,
     /// The run's other failures, if nobody said which is meant.
     #[serde(default)]
@@ -67,6 +84,14 @@ pub struct Retry {
     ready: VecDeque<u32>,
 }
 
+/// A new run in which the old programs failed that way. It shows what the failure can do without.
+#[derive(Default, Serialize, Deserialize)]
+struct Recurrence {
+    /// Whether it lacked later faults, and its trial's number. The least is kept, whichever run ends first.
+    rank: Option<(bool, u32)>,
+    lacks: Lacks,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Trial {
     aimed: Aimed,
@@ -81,7 +106,10 @@ struct Trial {
     /// One of those kept a fault from acting.
     #[serde(default)]
     was_cut_short: bool,
-    /// One of those may have been the failure itself.
+    /// What the faults of its aimed run went without.
+    #[serde(default)]
+    lacks: Lacks,
+    /// One of those other ways may have been the failure itself.
     #[serde(default)]
     is_doubtful: bool,
     /// What it goes on with after those plans, the last first.
@@ -95,14 +123,18 @@ impl Retry {
     /// Why these cannot be compared, if they cannot.
     pub fn refusal(old: &Episode, new: &Episode, settings: &RetrySettings) -> Option<String> {
         let (names, recorded) = (old.member_names(), settings.record.members.iter().map(|member| &member.name));
-        let last_ns = old.faults.iter().map(|fault| fault.at_ns).chain(old.as_branch.iter().map(|fork| fork.at_ns));
+        let whole = settings.plan.as_ref().map(|plan| plan.on(old));
+        let times_ns =
+            |it: &Episode| it.faults.iter().map(|it| it.at_ns).chain(it.as_branch.iter().map(|it| it.at_ns)).max();
         Some(if settings.runs.is_some_and(|runs| !(1..=MAX_RUNS).contains(&runs)) {
             format!("a retry takes 1 to {MAX_RUNS} runs")
         } else if failure::all(&settings.record).is_empty() || !recorded.eq(&names) {
             "the record is not of a failed run of the first episode".to_owned()
         } else if !new.member_names().starts_with(&names) {
             format!("the faults are for {}, so the new episode must begin with those members", names.join(", "))
-        } else if last_ns.max() >= Some(new.limit_ns) {
+        } else if let Some(Err(invalid)) = whole.as_ref().map(Episode::validate) {
+            format!("the `plan` is not one of the first episode: {invalid}")
+        } else if times_ns(old).max(whole.as_ref().and_then(times_ns)) >= Some(new.limit_ns) {
             "the new episode's `limit` comes before the last fault".to_owned()
         } else {
             return None;
@@ -139,14 +171,19 @@ impl Retry {
             Side::new(episode)
         };
         let sides = [side(old, old.mute.clone()), side(new, failure::patterns(new))];
+        let whole = settings.plan.as_ref().map(|plan| Whole::new(plan, old, old.limit_ns.min(new.limit_ns)));
         Self {
-            target: Target::new(old, new, &settings.record),
+            target: Target::new(old, new, whole.as_ref(), &settings.record),
+            whole,
+            file: Some(FileRun::new(Episode { mute: sides[1].episode.mute.clone(), ..new.clone() })),
+            recurrence: Recurrence::default(),
+            gaps: Gaps::default(),
             failure,
             also,
             companions: in_any_build(old, &failure::all(&settings.record)).collect(),
             otherwise: Vec::new(),
             diverted: Default::default(),
-            times: Times::of(new, old, settings.record.clock_ns),
+            times: Times::of(new),
             margins: Margins::default(),
             sides,
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
@@ -173,12 +210,24 @@ impl Retry {
         ))
     }
 
+    /// The next trunk of the new episode. Like shifts, its branches can only withhold `fixed`.
+    pub fn next_of_file(&mut self) -> Option<(u16, Job)> {
+        if self.has_recurred() { None } else { self.file.as_mut()?.next() }
+    }
+
+    /// Whether the new programs have failed that way.
+    fn has_recurred(&self) -> bool {
+        self.sides[1].rate.failed > 0 || self.file.as_ref().is_some_and(|file| file.rate.failed > 0)
+    }
+
     /// Stopping once the old programs have failed often enough is fair: that many failures in a row would be as unlikely
     /// to be all theirs whenever it stopped.
     fn wants_trial(&self) -> bool {
         let ([least, most], pairs) = (self.runs, self.trials_begun / 2);
-        let before = &self.sides[0].rate;
-        let may_tell = || self.so_far().conclusion == Conclusion::TooSeldom && before.no_verdict < before.passed;
+        let may_tell = || {
+            let status = self.so_far();
+            status.conclusion == Conclusion::TooSeldom && status.before.no_verdict < status.before.passed
+        };
         self.trials_begun % 2 == 1 || pairs < least || pairs < most && may_tell()
     }
 
@@ -189,18 +238,22 @@ impl Retry {
         // and any change might pass with it. So it counts only once.
         let (pair, old) = (number / 2, &self.sides[0].episode);
         let seed = old.seed.map(|seed| if pair == 0 { seed } else { derive_seed(seed, &format!("retry {pair}")) });
-        let (aimed, (follow, later, others, was_cut_short, is_doubtful, shifts, is_shifting)) =
+        let (aimed, (follow, later, others, was_cut_short, lacks, is_doubtful, shifts, is_shifting)) =
             (self.target.start(seed, number % 2 == 1), Default::default());
-        self.trials
-            .insert(number, Trial { aimed, follow, later, others, was_cut_short, is_doubtful, shifts, is_shifting });
+        self.trials.insert(
+            number,
+            Trial { aimed, follow, later, others, was_cut_short, lacks, is_doubtful, shifts, is_shifting },
+        );
         Some(number)
     }
 
     /// Hears how a trial's run ended. `unmuted` gives those of its failures that the user does not know of.
     pub fn hear(&mut self, number: u32, run: Run, record: &Record, unmuted: impl FnOnce() -> Vec<FailureKind>) {
         let Some(mut trial) = self.trials.remove(&number) else { return };
-        if trial.is_shifting {
-            return self.hear_of_shift(number, trial, run, record);
+        match trial.shifts.pop_if(|_| trial.is_shifting) {
+            Some(shift) if shift.is_whole => return self.hear_of_whole(number, trial, shift, run, record, unmuted),
+            Some(shift) => return self.hear_of_shift(number, trial, shift, run, record),
+            None => {}
         }
         let (side, has_failed) = (&mut self.sides[number as usize % 2], !failure::all(record).is_empty());
         // A run that lacks some faults only serves to aim the next, and may be over sooner than one that has them all.
@@ -208,8 +261,7 @@ impl Retry {
         if !has_failed && trial.follow.take().is_some() && could_not_follow(record) {
             return self.go_on(number, trial);
         } else if !has_failed && !only_aims && lack_of_verdict(&side.episode, record).is_some() {
-            side.rate.no_verdict += 1;
-            return side.rate.no_verdict_reason.clone_from(&record.reason);
+            return side.note_no_verdict(record.reason.clone());
         }
         let mut next = self.target.place_next(&trial.aimed, record);
         // A run that fails may only have lacked the next fault, which starts a server again, say. And a killed verdict
@@ -222,19 +274,25 @@ impl Retry {
             let (nth, sightings) = self.target.sightings(&trial.aimed, record);
             side.note_sightings(nth, &sightings);
         } else if trial.aimed.is_by_cue() {
-            match self.target.first_missed(&trial.aimed, &side.episode, record) {
-                missed @ Some(_) if !has_failed => return side.note_miss(missed),
-                None if record.outcome == Some(Outcome::Untried) => return side.note_miss(record.reason.clone()),
-                missed => trial.was_cut_short = missed.is_some() || !self.target.is_whole(&trial.aimed),
+            trial.lacks = Lacks::of(trial.aimed.spans(), &side.episode, record);
+            let missed = trial.lacks.first_beyond(&self.recurrence.lacks);
+            if record.outcome == Some(Outcome::Untried) {
+                return side.note_miss(missed.map(str::to_owned).or(record.reason.clone()));
             }
+            trial.was_cut_short = has_failed && (missed.is_some() || !self.target.is_whole(&trial.aimed));
             if number % 2 == 1 && self.target.is_whole(&trial.aimed) {
-                trial.shifts = self.times.shifts(&side.episode, &run, number / 2, self.runs[0]);
-                let is_timed = !record.timeline.busy_ns.is_empty();
-                trial.shifts.extend(shifts::survey(&run, number / 2).filter(|_| is_timed));
+                trial.shifts = self.shifts_of(number / 2, &run, record);
             }
         }
+        if number % 2 == 1 && !has_failed && self.target.is_whole(&trial.aimed) {
+            self.gaps.note_survival(shifts::start_ns(&run.plan));
+        }
         if has_failed && has_ended && self.hear_of_failures(number, &mut trial, &run, record, unmuted()) {
-            self.target.hear_of_recurrence(&trial.aimed, &self.sides[number as usize % 2].episode, record);
+            let rank = (!self.target.is_whole(&trial.aimed), number);
+            if number.is_multiple_of(2) && self.recurrence.rank.is_none_or(|least| rank < least) {
+                let lacks = Lacks::of(trial.aimed.spans(), &self.sides[0].episode, record);
+                self.recurrence = Recurrence { rank: Some(rank), lacks };
+            }
             return self.sides[number as usize % 2].rate.failed += 1;
         } else if has_failed && trial.aimed.is_by_cue() && !goes_on_by_cue {
             let was_tried = !trial.was_cut_short && !trial.is_doubtful;
@@ -249,53 +307,123 @@ impl Retry {
         }
     }
 
+    /// What the new programs' `nth` trial goes on with after its aimed run, the last first.
+    fn shifts_of(&mut self, nth: u32, run: &Run, record: &Record) -> Vec<Shift> {
+        let episode = &self.sides[1].episode;
+        let whole = self.whole.as_ref().map(|whole| whole.plan(run.plan.seed, episode.latency_ns));
+        self.times.range_ns(episode, run).into_iter().for_each(|range_ns| self.gaps.widen(range_ns));
+        let mut all = self.times.shifts(episode, run, whole.as_ref(), nth, self.runs[0]);
+        all.extend(shifts::survey(run, nth).filter(|_| !record.timeline.busy_ns.is_empty()));
+        all.extend(whole.map(|whole| Shift::whole(whole, run)));
+        all
+    }
+
     /// Shifts can only withhold `fixed`, so there are none once the failure has come again.
     fn shift_or_end(&mut self, number: u32, trial: Trial) {
-        let rate = &mut self.sides[number as usize % 2].rate;
-        if !trial.shifts.is_empty() && rate.failed == 0 {
-            self.go_on(number, Trial { is_shifting: true, follow: None, ..trial });
-        } else if trial.others.is_empty() {
-            rate.passed += 1;
+        if !trial.shifts.is_empty() && !self.has_recurred() {
+            return self.go_on(number, Trial { is_shifting: true, follow: None, ..trial });
+        }
+        let side = &mut self.sides[number as usize % 2];
+        if trial.others.is_empty() {
+            side.rate.passed += 1;
+            side.lacking.extend(Some(trial.lacks).filter(|lacks| !lacks.is_empty()));
         } else {
-            rate.failed_otherwise += 1;
-            let may_count = number % 2 == 1 && !trial.was_cut_short && !trial.is_doubtful;
-            self.otherwise.extend(may_count.then_some(trial.others));
+            side.rate.failed_otherwise += 1;
+            let has_missed = trial.was_cut_short || trial.lacks.first_beyond(&self.recurrence.lacks).is_some();
+            self.otherwise.extend((number % 2 == 1 && !has_missed && !trial.is_doubtful).then_some(trial.others));
         }
     }
 
+    /// Every failure counts in a run of the whole plan, as in an aimed one.
+    fn hear_of_whole(
+        &mut self,
+        number: u32,
+        mut trial: Trial,
+        shift: Shift,
+        run: Run,
+        record: &Record,
+        unmuted: impl FnOnce() -> Vec<FailureKind>,
+    ) {
+        let new = &mut self.sides[1];
+        let missed = self.whole.as_ref().and_then(|whole| whole.first_missed(&new.episode, record));
+        if !failure::all(record).is_empty() {
+            if self.hear_of_failures(number, &mut trial, &run, record, unmuted()) {
+                return self.sides[1].rate.failed += 1;
+            }
+            trial.was_cut_short |= missed.is_some();
+        } else if shift.follow.is_some() && could_not_follow(record) {
+            trial.shifts.push(Shift { follow: None, ..shift });
+        } else if lack_of_verdict(&new.episode, record).is_some() {
+            return new.note_no_verdict(record.reason.clone());
+        } else if missed.is_some() {
+            return new.note_miss(missed);
+        }
+        self.shift_or_end(number, trial);
+    }
+
+    /// Hears how a branch of the new episode ended. Only the failure in question counts in it.
+    pub fn hear_of_file(&mut self, trunk: u16, branch: Option<u32>, run: Run, record: &Record) {
+        let all = failure::all(record);
+        let own = self.recurrence_in(&all);
+        let Some(file) = &mut self.file else { return };
+        let Some(alone) = file.take(trunk, branch) else { return };
+        if let Some(own) = own {
+            file.rate.failed += 1;
+            let run = Run { plan: Plan::of(&alone), ..run };
+            // Its times may count from another moment than the failure's do.
+            let plan = self.sides[1].note_failure(&run, own, true).map(|finding| &mut finding.plan);
+            plan.into_iter().flatten().for_each(|plan| plan.after_setup = alone.after_setup);
+        } else if matches!(lack_of_verdict(&alone, record), Some(NoVerdictKind::Lost | NoVerdictKind::CutOff)) {
+            file.rate.no_verdict += 1;
+            file.rate.no_verdict_reason.clone_from(&record.reason);
+        } else if record.outcome.is_some_and(Outcome::is_clean) {
+            file.rate.passed += 1;
+        } else {
+            file.rate.failed_otherwise += 1;
+        }
+    }
+
+    /// The one of a run's failures that is the failure in question, if the new programs had them.
+    fn recurrence_in(&self, all: &[FailureKind]) -> Option<FailureKind> {
+        let wanted = || self.also.iter().chain([&self.failure]);
+        let is_it = |own: &&FailureKind| {
+            wanted().any(|it| failure::alike_in_any_build(&self.sides[1].episode, own, it))
+                && !(has_subtest(own, all) && has_subtest(own, wanted()))
+        };
+        all.iter().find(is_it).cloned()
+    }
+
     /// Only the failure in question counts in such a run.
-    fn hear_of_shift(&mut self, number: u32, mut trial: Trial, run: Run, record: &Record) {
-        let Some(mut shift) = trial.shifts.pop() else { return };
+    fn hear_of_shift(&mut self, number: u32, mut trial: Trial, mut shift: Shift, run: Run, record: &Record) {
         if let Some(aimed) = &shift.surveys {
             trial.shifts.extend(self.times.at_bursts(&self.sides[1].episode, aimed, record, number / 2));
             return self.shift_or_end(number, trial);
         }
-        let (new, all) = (&mut self.sides[1], failure::all(record));
-        let wanted = || self.also.iter().chain([&self.failure]);
-        let is_it = |own: &&FailureKind| {
-            wanted().any(|it| failure::alike_in_any_build(&new.episode, own, it))
-                && !(has_subtest(own, &all) && has_subtest(own, wanted()))
-        };
+        let (all, start_ns) = (failure::all(record), shifts::start_ns(&shift.plan));
+        let (own, new) = (self.recurrence_in(&all), &mut self.sides[1]);
         let is_beside = !all.is_empty() && in_any_build(&new.episode, &all).all(|it| self.companions.contains(&it));
         let has_met = shift.plan.spans.iter().map(|it| &it.start).all(met(&new.episode, record));
         let times = Vec::from_iter(shift.plan.spans.iter().map(|span| format_duration(span.start.at_ns))).join(", ");
-        let found = match (shift.failed.take(), all.iter().find(is_it).cloned(), shift.margin) {
+        let found = match (shift.failed.take(), own, shift.margin) {
             (failed @ Some(_), None, _) if has_met => failed,
             (None, Some(own), _) if shift.is_allowed => Some((run, own)),
             (Some(_), Some(_), Some(margin)) | (None, Some(_), Some(margin @ Margin::Last { .. })) => {
-                self.margins.note_failure(margin, times);
+                self.margins.note_failure(margin, start_ns, times);
                 None
             }
-            (None, None, Some(margin)) if has_met && (record.outcome == Some(Outcome::Pass) || is_beside) => {
-                self.margins.note_survival(margin);
+            (None, None, margin) if has_met && (record.outcome == Some(Outcome::Pass) || is_beside) => {
+                margin.into_iter().for_each(|margin| self.margins.note_survival(margin));
+                self.gaps.note_survival(start_ns);
                 None
             }
             (Some(_), ..) => {
                 let advice = "if no fault may come then, raise `fork_at`, or give the checks the run's last quarter";
-                new.rate.no_verdict_reason = Some(format!(
+                let why = format!(
                     "they fail that way with the faults at {times}, which the old ones do not pass either; {advice}"
-                ));
-                return new.rate.no_verdict += 1;
+                );
+                // That the aimed run missed a fault says more.
+                let missed = trial.lacks.first_beyond(&self.recurrence.lacks);
+                return new.note_no_verdict(Some(missed.map_or(why, str::to_owned)));
             }
             (None, own, _) => {
                 if own.is_some() || shift.follow.is_some() && could_not_follow(record) {
@@ -354,10 +482,12 @@ impl Retry {
     /// The runs that are under way will never be heard of.
     pub fn restart(&mut self) {
         self.ready = self.trials.keys().copied().collect();
+        self.file.iter_mut().for_each(FileRun::restart);
     }
 
     pub fn is_done(&self) -> bool {
-        self.trials.is_empty() && !self.wants_trial()
+        let has_run_file = self.has_recurred() || self.file.as_ref().is_none_or(FileRun::is_done);
+        self.trials.is_empty() && has_run_file && !self.wants_trial()
     }
 
     /// The ways in which the new programs failed.
@@ -367,8 +497,10 @@ impl Retry {
 
     /// What gave one of those. An earlier version did not store it.
     pub fn recipe(&self, finding: usize) -> Option<(Job, Plan)> {
-        let Side { episode, plans, .. } = &self.sides[1];
-        plans.get(&finding).map(|plan| (Job { episode: plan.episode(episode, u64::MAX), follow: None }, plan.clone()))
+        let Side { episode, plans, failures, .. } = &self.sides[1];
+        let plan = plans.get(&finding)?;
+        let after_setup = failures[finding].plan.as_ref().map_or(episode.after_setup, |plan| plan.after_setup);
+        Some((Job { episode: Episode { after_setup, ..plan.alone(episode) }, follow: None }, plan.clone()))
     }
 
     /// Has one of them point to another run of its faults.
@@ -385,78 +517,6 @@ impl Retry {
         let followed = followed.chain(shifts().filter_map(|it| Some(it.failed.as_ref()?.0.cluster)));
         followed.chain(self.findings().iter().map(|finding| finding.cluster))
     }
-
-    pub fn status(&self) -> Retried {
-        let mut status = self.so_far();
-        // The new programs' trials take longer. If those that are left could tell, the old programs are not to blame.
-        let left = self.trials.keys().filter(|number| *number % 2 == 1).count() as u32;
-        let at_best = Rate { passed: status.after.passed + left, ..Rate::default() };
-        let could_tell = |after| chance_of_so_few(&status.before, after) <= SIGNIFICANCE + ROUNDING;
-        if status.conclusion == Conclusion::TooSeldom && could_tell(&at_best) && !could_tell(&status.after) {
-            (status.conclusion, status.after.no_verdict_reason) = (Conclusion::NoVerdict, None);
-        }
-        status
-    }
-
-    /// What the trials that have ended come to.
-    fn so_far(&self) -> Retried {
-        let [old, new] = &self.sides;
-        let (before, mut after) = (old.rate.clone(), new.rate.clone());
-        // Another failure may have come in its place, unless the two have been seen together.
-        let beside = self.otherwise.iter().filter(|others| others.is_subset(&self.companions)).count() as u32;
-        let chance_with = |more: u32| {
-            // The old programs' runs then count too, or their rate would seem higher than it is.
-            let passed = before.passed + if more > 0 { before.failed_otherwise } else { 0 };
-            chance_of_so_few(&Rate { passed, ..before.clone() }, &Rate { passed: after.passed + more, ..after.clone() })
-        };
-        let could_have_told = chance_with(after.failed_otherwise) <= SIGNIFICANCE + ROUNDING;
-        // Another failure may have taken just the runs that would have failed. So those count as failures on both sides too.
-        let [hidden_before, hidden] = self.diverted.each_ref().map(|trials| {
-            trials.iter().filter(|(others, was_tried)| !was_tried || !others.is_subset(&self.companions)).count() as u32
-        });
-        let share = |failed: u32, of: &Rate| Rate {
-            failed,
-            passed: (of.runs() - of.no_verdict).saturating_sub(failed),
-            ..Rate::default()
-        };
-        let looks = if self.trials_begun / 2 > self.runs[0] { LOOKS } else { 1.0 };
-        let at_worst = looks * chance_of_so_few(&share(before.failed + hidden_before, &before), &share(hidden, &after));
-        let chance = chance_with(beside).max(if hidden > 0 { at_worst.min(1.0) } else { 0.0 });
-        let has_grown = chance_of_so_few(&share(hidden, &after), &share(hidden_before, &before)) <= SIGNIFICANCE;
-        let conclusion = if after.failed > 0 {
-            Conclusion::StillFails
-        } else if new.fails_otherwise_than(old) {
-            Conclusion::FailsOtherwise
-        } else if new.may_hide_it(old) {
-            Conclusion::NoVerdict
-        } else if chance > SIGNIFICANCE + ROUNDING
-            && could_have_told
-            && (has_grown || after.failed_otherwise > after.passed + 2 * beside)
-        {
-            after.no_verdict_reason = Some("many failed in another way, which may have come first".to_owned());
-            Conclusion::NoVerdict
-        } else if chance > SIGNIFICANCE + ROUNDING {
-            Conclusion::TooSeldom
-        } else if let Some(why) = new.missed_aim(old) {
-            after.no_verdict_reason = Some(why);
-            Conclusion::NoVerdict
-        } else if let Some(times) = self.margins.unexcused() {
-            let advice = "if no fault may come then, say when they may with `fork_at` and a sweep's `gap`";
-            after.no_verdict_reason = Some(format!("they fail that way with the faults at {times}; {advice}"));
-            Conclusion::NoVerdict
-        } else if self.trials.keys().any(|number| number % 2 == 1) {
-            // Those that are left when time is up may be the ones that hang.
-            Conclusion::NoVerdict
-        } else {
-            Conclusion::Fixed
-        };
-        let recurs = |it: &&FailureKind| {
-            after.failed > 0
-                && new.failures.iter().any(|own| failure::alike_in_any_build(&new.episode, &own.failure, it))
-        };
-        let failure = [&self.failure].into_iter().chain(&self.also).find(recurs).unwrap_or(&self.failure).clone();
-        Retried { failure, before, after, chance, conclusion }
-    }
 }
 
 fn has_subtest<'a>(parent: &FailureKind, among: impl IntoIterator<Item = &'a FailureKind>) -> bool {
@@ -468,33 +528,4 @@ fn has_subtest<'a>(parent: &FailureKind, among: impl IntoIterator<Item = &'a Fai
 
 fn in_any_build(episode: &Episode, failures: &[FailureKind]) -> impl Iterator<Item = Fingerprint> {
     failures.iter().map(|failure| Fingerprint::within(episode, failure).in_any_build())
-}
-
-/// Fisher's exact test, one-sided. Runs that failed otherwise or got no verdict say nothing, and are left out.
-pub fn chance_of_so_few(before: &Rate, after: &Rate) -> f64 {
-    let ln_choose = |n: u32, k: u32| (0..k).map(|nth| (f64::from(n - nth) / f64::from(k - nth)).ln()).sum::<f64>();
-    let ([old, new], failed) = ([before, after].map(|rate| rate.failed + rate.passed), before.failed + after.failed);
-    let chance =
-        |of_new| (ln_choose(new, of_new) + ln_choose(old, failed - of_new) - ln_choose(old + new, failed)).exp();
-    (failed.saturating_sub(old)..=after.failed).map(chance).sum::<f64>().min(1.0)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_chance_is_that_of_fishers_test() {
-        let rate = |failed, passed| Rate { failed, passed, ..Rate::default() };
-        // The last is the lady who tasted tea.
-        for (before, after, chance) in [
-            (rate(0, 9), rate(0, 9), 1.0),
-            (rate(1, 9), rate(0, 10), 0.5),
-            (rate(3, 0), rate(0, 3), 0.05),
-            (rate(5, 0), rate(0, 0), 1.0),
-            (rate(3, 1), rate(1, 3), 17.0 / 70.0),
-        ] {
-            assert!((chance_of_so_few(&before, &after) - chance).abs() < ROUNDING, "{before:?} {after:?}");
-        }
-    }
 }

@@ -6,12 +6,12 @@
 use super::{bursts, margins::Margin};
 use crate::{
     edits,
-    explore::{BRANCH_STEM, Rules},
-    run::{Ancestor, Plan, Run, pair},
+    explore::Rules,
+    run::{Ancestor, Plan, Run},
 };
 use itertools::Itertools;
 use lockstep_api::FailureKind;
-use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, Span, Sweep, SweepAction};
+use lockstep_episode::{Action, Episode, Fault, Span, Sweep, SweepAction};
 use lockstep_record::Record;
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ const MOST_DRAWS: usize = 256;
 pub struct Shift {
     pub plan: Plan,
     pub follow: Option<Ancestor>,
-    /// A search of the new episode could have drawn it, or it has that episode's own faults.
+    /// A search of the new episode could have drawn it, or it is the failure's whole plan.
     pub is_allowed: bool,
     /// Nothing says whether faults may come so early, or so late.
     pub margin: Option<Margin>,
@@ -38,12 +38,21 @@ pub struct Shift {
     /// It lacks the faults of that run, and only shows when members work.
     #[serde(default)]
     pub surveys: Option<Run>,
+    /// It is the failure's whole plan, so every failure counts.
+    #[serde(default)]
+    pub is_whole: bool,
 }
 
 impl Shift {
-    /// An allowed plan, which is the same as a run's until some time.
-    fn of(plan: Plan, run: &Run, until_ns: u64) -> Self {
-        Self { plan, follow: run.follow_until(until_ns), is_allowed: true, margin: None, failed: None, surveys: None }
+    /// An allowed plan, which follows a run until their faults that may move begin, or until they differ.
+    fn of(plan: Plan, run: &Run) -> Self {
+        let starts_ns = [&plan, &run.plan].into_iter().filter_map(start_ns);
+        let follow = run.follow_until(starts_ns.fold(plan.same_until_ns(&run.plan).min(run.end_ns), u64::min));
+        Self { plan, follow, is_allowed: true, margin: None, failed: None, surveys: None, is_whole: false }
+    }
+
+    pub fn whole(plan: Plan, run: &Run) -> Self {
+        Self { is_whole: true, ..Self::of(plan, run) }
     }
 }
 
@@ -53,7 +62,7 @@ pub fn survey(run: &Run, nth: u32) -> Option<Shift> {
     let (mut plan, drawn) = (run.plan.clone(), has_drawn(&run.plan));
     plan.spans.retain(|span| span.start.drawn != drawn);
     plan.forks.iter_mut().filter(|fork| fork.at_ns >= first_ns).for_each(|fork| fork.after_faults = 0);
-    Some(Shift { surveys: Some(run.clone()), ..Shift::of(plan, run, first_ns) })
+    Some(Shift { surveys: Some(run.clone()), ..Shift::of(plan, run) })
 }
 
 /// A plan in which some faults began at one time, and now begin and end at others.
@@ -69,65 +78,30 @@ struct Moved {
 pub struct Times {
     fork_at_ns: Option<u64>,
     sweeps: Vec<Sweep>,
-    /// Its own faults, and those of the branch that the failure came from.
-    #[serde(default)]
-    written: Vec<Span>,
-    /// Its own plans that the failure may have come from, unless that had one of them as it is, and met all its faults.
-    #[serde(default)]
-    origins: Vec<Vec<Span>>,
-    /// Its own faults with all that were drawn for the failed run, unless that met just those.
-    #[serde(default)]
-    with_drawn: Option<Vec<Span>>,
 }
 
-fn with_trunk(episode: &Episode, faults: &[Fault]) -> Vec<Fault> {
-    episode.faults.iter().chain(faults).cloned().sorted_by_key(|fault| fault.at_ns).collect()
-}
-
-fn as_timed(faults: &[Fault]) -> Vec<(u64, &Action)> {
-    faults.iter().map(|it| (it.at_ns, &it.action)).collect()
-}
-
-/// The faults of each run of an episode that has all that a failure's do.
-///
-/// A trunk's may count on a written branch to undo them. But a sweep or a search runs them with no such branch.
-fn plans_like(episode: &Episode, failed: &Episode) -> Vec<Vec<Fault>> {
-    let own = Vec::from_iter(episode.branches.iter().filter(|it| it.is_written()).map(|it| &it.faults[..]));
-    let was_branch = failed.as_branch.iter().any(|fork| !fork.unnamed && !fork.name.starts_with(BRANCH_STEM));
-    let trunk = (own.is_empty() || !episode.sweeps.is_empty() || !was_branch).then(|| episode.faults.clone());
-    let had = pair(&failed.faults, failed.latency_ns);
-    let has_all = |plan: &Vec<Fault>| had.iter().all(|span| plan.iter().any(|it| it.action == span.start.action));
-    own.into_iter().map(|faults| with_trunk(episode, faults)).filter(has_all).chain(trunk).collect()
-}
-
-/// Whether a run was a trunk that ended while a written branch of an episode was yet to be forked.
-fn came_before_fork(episode: &Episode, failed: &Episode, end_ns: u64) -> bool {
-    failed.as_branch.iter().all(ForkPoint::is_to_own_seed)
-        && !failed.faults.iter().any(|fault| fault.drawn)
-        && episode.branches.iter().any(|it| it.is_written() && episode.fork_time_ns(it) >= end_ns)
+/// The earliest time at which one of the sweeps could draw a fault, if any could draw it.
+pub fn earliest_ns(sweeps: &[Sweep], fork_at_ns: u64, span: &Span, episode: &Episode) -> Option<u64> {
+    let own = sweeps.iter().filter(|sweep| kind_in(sweep, span, episode).is_some());
+    own.map(|sweep| fork_at_ns + sweep.gap_ns()[0]).min()
 }
 
 impl Times {
-    pub fn of(episode: &Episode, failed: &Episode, end_ns: u64) -> Self {
-        let is_named = |it: &&Branch| it.is_written() && failed.as_branch.iter().any(|fork| fork.name == it.name);
-        let branch = episode.branches.iter().find(is_named);
-        let faults = with_trunk(episode, branch.map_or(&[], |branch| &branch.faults));
-        let mut origins = if branch.is_some() { vec![faults.clone()] } else { plans_like(episode, failed) };
-        let drawn = Vec::from_iter(failed.faults.iter().filter(|fault| fault.drawn).cloned());
-        let has_own_draws = faults.iter().any(|fault| fault.drawn);
-        let with_drawn = (!drawn.is_empty() && !has_own_draws).then(|| with_trunk(episode, &drawn));
-        let had_all = pair(&failed.faults, failed.latency_ns).iter().all(|span| span.start.at_ns <= end_ns);
-        let is_as_written = had_all
-            && !came_before_fork(episode, failed, end_ns)
-            && origins.iter().chain(&with_drawn).any(|own| as_timed(own) == as_timed(&failed.faults));
-        origins.retain(|own| !is_as_written && !own.is_empty());
-        Self {
-            fork_at_ns: episode.fork_at_ns.or(episode.after_setup.then_some(0)),
-            sweeps: crate::explore::sweeps(episode),
-            written: pair(&faults, episode.latency_ns).into_iter().filter(|span| !span.start.drawn).collect(),
-            origins: origins.iter().map(|own| pair(own, episode.latency_ns)).collect(),
-            with_drawn: with_drawn.filter(|_| !is_as_written).map(|faults| pair(&faults, episode.latency_ns)),
-        }
+    pub fn of(episode: &Episode) -> Self {
+        let fork_at_ns = episode.fork_at_ns.or(episode.after_setup.then_some(0));
+        Self { fork_at_ns, sweeps: crate::explore::sweeps(episode) }
+    }
+
+    /// No shift has a plan's faults begin before this time.
+    fn soonest_ns(&self, episode: &Episode, plan: &Plan) -> u64 {
+        let (fork_at_ns, first) = (self.fork_at_ns.unwrap_or(0), plan.spans.iter().find(|span| span.start.drawn));
+        first.and_then(|span| earliest_ns(&self.sweeps, fork_at_ns, span, episode)).unwrap_or(fork_at_ns)
+    }
+
+    /// The earliest and the latest time at which a run's faults may begin, if it has any.
+    pub fn range_ns(&self, episode: &Episode, run: &Run) -> Option<[u64; 2]> {
+        let ([start_ns, end_ns], windows_ns) = (extent_ns(&run.plan, 0)?, self.windows_ns(episode, run.end_ns));
+        Some([self.soonest_ns(episode, &run.plan), self.until_ns(run, &windows_ns).saturating_sub(end_ns - start_ns)])
     }
 
     /// Each sweep, with the times that a search would use in a run of this length.
@@ -153,10 +127,10 @@ impl Times {
         Shift {
             is_allowed: windows_ns.iter().any(|rules| could_be_drawn(&plan, rules, episode)),
             margin: match end_ns >= self.until_ns(run, &windows_ns) {
-                true => Some(Margin::Last { depth_ns: run.end_ns - end_ns }),
+                true => Some(Margin::Last { depth_ns: run.end_ns.saturating_sub(end_ns) }),
                 false => (self.fork_at_ns.is_none() && new_ns < old_ns).then_some(Margin::First { depth_ns: new_ns }),
             },
-            ..Shift::of(plan, run, old_ns.min(new_ns))
+            ..Shift::of(plan, run)
         }
     }
 
@@ -167,7 +141,8 @@ impl Times {
         let until_ns = self.until_ns(run, &self.windows_ns(episode, run.end_ns));
         let (length_ns, setup_ns) = (end_ns - old_ns, survey.setup_ns.filter(|_| episode.after_setup).unwrap_or(0));
         // A boot is busier than all else, and no other shift comes so near to it.
-        let from_ns = self.fork_at_ns.unwrap_or(until_ns / u64::from(OF_A_RETRY));
+        let boot_ns = if self.fork_at_ns.is_some() { 0 } else { until_ns / u64::from(OF_A_RETRY) };
+        let from_ns = self.soonest_ns(episode, &run.plan).max(boot_ns);
         let within_ns = setup_ns + from_ns..setup_ns + until_ns.saturating_sub(length_ns);
         let members = first.start.action.members();
         let bursts = bursts::times_ns(&survey.timeline, &members, &within_ns);
@@ -178,10 +153,10 @@ impl Times {
     }
 
     /// The shifts of the `nth` of at least so many trials, from a run of `episode` that had all its faults.
-    pub fn shifts(&self, episode: &Episode, run: &Run, nth: u32, trials: u32) -> Vec<Shift> {
+    pub fn shifts(&self, episode: &Episode, run: &Run, whole: Option<&Plan>, nth: u32, trials: u32) -> Vec<Shift> {
         let (spans, count) = (&run.plan.spans, OF_A_RETRY.div_ceil(trials).max(OF_A_TRIAL));
         let turns = |part: u32| nth * count / part..(nth + 1) * count / part;
-        let (from_ns, windows_ns) = (self.fork_at_ns.unwrap_or(0), self.windows_ns(episode, run.end_ns));
+        let (from_ns, windows_ns) = (self.soonest_ns(episode, &run.plan), self.windows_ns(episode, run.end_ns));
         let until_ns = self.until_ns(run, &windows_ns);
         // The later faults alone move only from a moment at which none is in force, and never nearer to the earlier ones.
         let is_calm = |first: &usize| spans[..*first].iter().all(|span| span.end_ns() < spans[*first].start.at_ns);
@@ -190,66 +165,42 @@ impl Times {
             let first = firsts[(turn as usize).checked_rem(firsts.len())?];
             shift(&run.plan, first, spans[first].start.at_ns, ends_ns, turn / firsts.len() as u32)
         };
-        let whole = turns(1).filter_map(|turn| shift(&run.plan, 0, from_ns, [0, until_ns], turn));
+        let all = turns(1).filter_map(|turn| shift(&run.plan, 0, from_ns, [0, until_ns], turn));
         let later = turns(2).filter_map(|turn| delayed(firsts.get(1..)?, [0, until_ns], turn));
         let says_when = |(sweep, [_, until_ns]): &(&Sweep, [u64; 2])| {
             Rules::says_when(sweep) && spans.iter().all(|span| span.start.at_ns <= *until_ns)
         };
         let last = turns(3).filter(|_| !windows_ns.iter().any(says_when));
         let last = last.filter_map(|turn| delayed(&firsts, [until_ns, run.end_ns], turn));
-        let harsher = turns(2).flat_map(|turn| self.harsher(episode, &run.plan, &windows_ns, turn)).map(|plan| {
-            let own = |it: &Plan| Vec::from_iter(Span::flatten(&it.spans).into_iter().filter(|fault| !fault.drawn));
-            let is_restored = own(&plan) != own(&run.plan);
-            let first_ns =
-                |it: &Plan| if is_restored { Some(it.spans.first()?.start.at_ns) } else { Some(extent_ns(it, 0)?[0]) };
-            let first_ns = [&plan, &run.plan].into_iter().filter_map(first_ns).min();
-            Shift::of(plan, run, first_ns.unwrap_or(0))
-        });
-        last.chain(whole).chain(later).map(|it| self.judged(episode, run, it)).chain(harsher).collect()
+        let timed =
+            |plan: &Plan| Vec::from_iter(Span::flatten(&plan.spans).into_iter().map(|it| (it.at_ns, it.action)));
+        let starts = [&run.plan].into_iter().chain(whole.filter(|whole| timed(whole) != timed(&run.plan)));
+        let harsher =
+            turns(2).cartesian_product(starts).flat_map(|(turn, plan)| harsher(episode, plan, &windows_ns, turn));
+        let harsher = harsher.map(|plan| Shift::of(plan, run));
+        last.chain(all).chain(later).map(|it| self.judged(episode, run, it)).chain(harsher).collect()
     }
+}
 
-    /// One of the episode's own plans, and those with longer or larger faults that a sweep could have drawn.
-    fn harsher(&self, episode: &Episode, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], turn: u32) -> Vec<Plan> {
-        let episode = &Episode { faults: Span::flatten(&self.written), ..episode.clone() };
-        let with = |spans: &Vec<Span>| Plan { spans: spans.clone(), ..plan.clone() };
-        let with_drawn = self
-            .with_drawn
-            .iter()
-            .map(with)
-            .filter(|it| windows_ns.iter().any(|rules| fits_beside(it, rules, episode)));
-        let origin = with_drawn.chain(self.origins.iter().map(with)).cycle().nth(turn as usize);
-        if !has_drawn(plan) {
-            return Vec::from_iter(origin);
-        }
-        let within = |(start, rules): (&Plan, &(&Sweep, [u64; 2]))| {
-            let &(sweep, window_ns) = rules;
-            // A sweep that has drawn one fault during one of the file's own can draw a longer one there. A plan that
-            // lacks some of those does not show whether it has.
-            let may_overlap = overlaps_written(plan) || plan.spans.len() < start.spans.len();
-            let is_allowed =
-                |it: &Plan| could_be_drawn(it, rules, episode) || may_overlap && fits_beside(it, rules, episode);
-            let longer = |turn| {
-                let longer =
-                    lengthen(start, |span| kind_in(sweep, span, episode).map_or(0, |_| sweep.lasting_ns[1]), turn)?;
-                let [start_ns, end_ns] = extent_ns(&longer, 0)?;
-                Some(moved(&longer, 0, start_ns, start_ns.checked_sub(end_ns.saturating_sub(window_ns[1]))?))
-                    .filter(is_allowed)
-            };
-            let resized = resize(longer(0).unwrap_or_else(|| start.clone()), sweep, episode, turn);
-            let restored = (turn == 0 && !std::ptr::eq(start, plan)).then(|| start.clone());
-            Vec::from_iter(longer(turn).into_iter().chain(resized.into_iter().chain(restored).filter(is_allowed)))
+/// A plan with longer or larger faults, as far as a sweep could have drawn them.
+fn harsher(episode: &Episode, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], turn: u32) -> Vec<Plan> {
+    let written = plan.spans.iter().filter(|span| !span.start.drawn);
+    let episode = &Episode { faults: Span::flatten(written), ..episode.clone() };
+    let within = |rules: &(&Sweep, [u64; 2])| {
+        let &(sweep, window_ns) = rules;
+        // A sweep that has drawn one fault during a written one can draw a longer one there.
+        let is_allowed =
+            |it: &Plan| could_be_drawn(it, rules, episode) || overlaps_written(plan) && fits_beside(it, rules, episode);
+        let longer = |turn| {
+            let longer = lengthen(plan, |span| kind_in(sweep, span, episode).map_or(0, |_| sweep.lasting_ns[1]), turn)?;
+            let [start_ns, end_ns] = extent_ns(&longer, 0)?;
+            Some(moved(&longer, 0, start_ns, start_ns.checked_sub(end_ns.saturating_sub(window_ns[1]))?))
+                .filter(is_allowed)
         };
-        let restored = self.with_written(plan);
-        [plan].into_iter().chain(&restored).cartesian_product(windows_ns).flat_map(within).chain(origin).collect()
-    }
-
-    /// A plan's drawn faults beside the file's own, unless it has those as they are written.
-    fn with_written(&self, plan: &Plan) -> Option<Plan> {
-        let (drawn, own): (Vec<_>, Vec<_>) = plan.spans.iter().cloned().partition(|span| span.start.drawn);
-        let spans = self.written.iter().cloned().chain(drawn).sorted_by_key(|span| span.start.at_ns).collect();
-        (as_timed(&Span::flatten(&own)) != as_timed(&Span::flatten(&self.written)))
-            .then(|| Plan { spans, ..plan.clone() })
-    }
+        let resized = resize(longer(0).unwrap_or_else(|| plan.clone()), sweep, episode, turn);
+        Vec::from_iter(longer(turn).into_iter().chain(resized.filter(is_allowed)))
+    };
+    windows_ns.iter().filter(|_| has_drawn(plan)).flat_map(within).collect()
 }
 
 /// Draws the sizes of a sweep's faults afresh, such as a delay or a clock's step, if they have any.
@@ -313,6 +264,11 @@ fn has_drawn(plan: &Plan) -> bool {
 
 fn length_ns(span: &Span) -> u64 {
     span.end_ns() - span.start.at_ns
+}
+
+/// When the faults that may move begin.
+pub fn start_ns(plan: &Plan) -> Option<u64> {
+    extent_ns(plan, 0).map(|[start_ns, _]| start_ns)
 }
 
 /// When the faults that may move, from the `first` on, begin and are over.

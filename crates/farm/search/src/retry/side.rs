@@ -1,10 +1,11 @@
 //! What the runs of the old programs, or of the new, have shown.
 
-use super::target::Sighting;
+use super::{lacks::Lacks, target::Sighting};
 use crate::{
     failure::{self, Fingerprint},
     run::{Plan, Run},
 };
+use itertools::Itertools;
 use lockstep_api::{FailureKind, Finding, Rate};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub struct Side {
     /// How many of those with no verdict passed their checks, and only missed a fault.
     #[serde(default)]
     pub misses: u32,
+    /// What the faults went without, in each run that counts as passed and had such faults.
+    #[serde(default)]
+    pub lacking: Vec<Lacks>,
     /// One for each of the first ways in which it failed.
     pub failures: Vec<Finding>,
     /// By the places of those.
@@ -36,26 +40,48 @@ pub struct Side {
     reaches: BTreeMap<usize, Vec<[u64; 2]>>,
 }
 
+pub struct Counts {
+    pub rate: Rate,
+    misses: u32,
+}
+
+impl Counts {
+    /// Whether a run with no verdict could hide the failure. A short fault may find nothing to act on by chance, so misses
+    /// cannot if the old programs had some too, and these met their faults at least half as often.
+    pub fn may_hide_it(&self, old: &Self) -> bool {
+        let met = |side: &Self| side.rate.runs() - side.misses;
+        let are_usual =
+            old.misses > 0 && 2 * met(self) * old.rate.runs() >= met(old) * self.rate.runs() && met(self) > 0;
+        self.rate.no_verdict > if are_usual { self.misses } else { 0 }
+    }
+}
+
 impl Side {
     pub fn new(episode: Episode) -> Self {
-        let (rate, misses, failures, plans, seen, aims, reaches) = Default::default();
-        Self { episode, rate, misses, failures, plans, seen, aims, reaches }
+        let (rate, misses, lacking, failures, plans, seen, aims, reaches) = Default::default();
+        Self { episode, rate, misses, lacking, failures, plans, seen, aims, reaches }
     }
 
-    /// `is_it` says that the retry is about this one.
-    pub fn note_failure(&mut self, run: &Run, failure: FailureKind, is_it: bool) {
+    /// `is_it` says that the retry is about this one. It gives the finding, if it has made one.
+    pub fn note_failure(&mut self, run: &Run, failure: FailureKind, is_it: bool) -> Option<&mut Finding> {
         self.seen.insert(Fingerprint::within(&self.episode, &failure));
         let is_alike = |known: &&mut Finding| failure::alike(&self.episode, &known.failure, &failure);
         if let Some(known) = self.failures.iter_mut().find(is_alike) {
             known.count += 1;
         } else if is_it || self.failures.len() < MAX_OTHER_FAILURES {
             self.plans.insert(self.failures.len(), run.plan.clone());
-            self.failures.push(run.finding(failure));
+            self.failures.push(run.finding(&self.episode, failure));
+            return self.failures.last_mut();
         }
+        None
     }
 
     pub fn note_miss(&mut self, reason: Option<String>) {
         self.misses += 1;
+        self.note_no_verdict(reason);
+    }
+
+    pub fn note_no_verdict(&mut self, reason: Option<String>) {
         self.rate.no_verdict += 1;
         self.rate.no_verdict_reason = reason;
     }
@@ -79,18 +105,20 @@ impl Side {
         listed.chain(self.seen.iter().copied()).collect()
     }
 
-    /// Whether a run with no verdict could hide the failure. A short fault may find nothing to act on by chance, so misses
-    /// cannot if the old programs had some too, and these met their faults at least half as often.
-    pub fn may_hide_it(&self, old: &Self) -> bool {
-        let met = |side: &Self| side.rate.runs() - side.misses;
-        let are_usual =
-            old.misses > 0 && 2 * met(self) * old.rate.runs() >= met(old) * self.rate.runs() && met(self) > 0;
-        self.rate.no_verdict > if are_usual { self.misses } else { 0 }
+    /// Its counts, where a pass is a miss if its faults went without more than they do in the failure.
+    pub fn counts(&self, in_failure: &Lacks) -> Counts {
+        let missed = Vec::from_iter(self.lacking.iter().filter_map(|lacks| lacks.first_beyond(in_failure)));
+        let (mut rate, count) = (self.rate.clone(), missed.len() as u32);
+        (rate.passed, rate.no_verdict) = (rate.passed - count, rate.no_verdict + count);
+        rate.no_verdict_reason = rate.no_verdict_reason.or(missed.last().map(|text| (*text).to_owned()));
+        Counts { rate, misses: self.misses + count }
     }
 
+    /// An edit moves lines, so only their number counts: a failure is new if more lines have it than did.
     pub fn fails_otherwise_than(&self, old: &Self) -> bool {
-        let (earlier, now) = (old.fingerprints(), self.fingerprints());
-        now.iter().any(|own| !own.is_in(&earlier, &now))
+        let [earlier, now] =
+            [old, self].map(|side| side.fingerprints().into_iter().counts_by(Fingerprint::in_any_build));
+        now.iter().any(|(failure, lines)| Some(lines) > earlier.get(failure))
     }
 
     /// Why these programs were not put to the test that the old ones were, if a fault found its line less than half as often.

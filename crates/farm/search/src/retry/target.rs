@@ -3,14 +3,18 @@
 //! A moment is a delay after a line, its *cue*. Members of one table may have other roles in the other run, such as who
 //! leads. They are matched by the shapes of line that they have printed so far. Both are guesses, so there are several [`Way`]s.
 
-use super::cues::{LANDMARKS_OF_A_FAULT, Landmark, MAX_DELAY_NS, cues, landmarks};
+use super::{
+    cues::{LANDMARKS_OF_A_FAULT, Landmark, MAX_DELAY_NS, cues, landmarks},
+    shifts::earliest_ns,
+    whole::Whole,
+};
 use crate::{
     edits, failure,
-    run::{Plan, lines, met},
+    run::{Plan, lines},
     zones::Zones,
 };
-use lockstep_episode::{Episode, Fault, ForkPoint, Span, units::format_duration};
-use lockstep_record::{Record, UnmetNeed, signs::Sign};
+use lockstep_episode::{Episode, Fault, ForkPoint, Span};
+use lockstep_record::{Record, signs::Sign};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -68,12 +72,9 @@ struct Step {
     landmarks: Vec<Landmark>,
     /// The shapes that each member had printed by then.
     printed: Vec<BTreeSet<u32>>,
-    /// Whether the failure came about without its start, and without its undoing.
+    /// Its sweep draws no fault before this time.
     #[serde(default)]
-    was_spared: [bool; 2],
-    /// The needs of each without which it came about, once that is known.
-    #[serde(default)]
-    spared_needs: Option<[BTreeSet<String>; 2]>,
+    earliest_ns: u64,
 }
 
 /// The faults that a trial has placed.
@@ -113,37 +114,24 @@ fn printed(record: &Record, members: usize, before_ns: u64) -> Vec<BTreeSet<u32>
     (0..members as u16).map(|member| shapes(member).collect()).collect()
 }
 
-fn unmet_needs<'a>(fault: &Fault, episode: &Episode, record: &'a Record) -> Vec<&'a UnmetNeed> {
-    let of_its_time = record.unmet_needs.iter().flatten().filter(|it| it.at_ns == fault.at_ns);
-    of_its_time.filter(|it| it.fault == fault.action.to_line(&episode.member_names())).collect()
-}
-
-/// What a fault and its undoing went without, if the record says.
-fn unmet_by(span: &Span, episode: &Episode, record: &Record) -> Option<[BTreeSet<String>; 2]> {
-    let of = |fault: Option<&Fault>| {
-        fault.into_iter().flat_map(|fault| unmet_needs(fault, episode, record)).map(|it| it.need.clone()).collect()
-    };
-    record.unmet_needs.is_some().then(|| [Some(&span.start), span.end.as_ref()].map(of))
-}
-
 impl Target {
-    pub fn new(old: &Episode, new: &Episode, record: &Record) -> Self {
+    pub fn new(old: &Episode, new: &Episode, whole: Option<&Whole>, record: &Record) -> Self {
         let Plan { spans, mut forks, .. } = Plan::of(&match old.faults.is_empty() {
             // With faults, the runs that aim them would lack some forks, and so draw other numbers.
             true => old.clone().with_one_seed().with_draws(record.members.iter().map(|it| &it.draw_keys[..])),
             false => old.clone().with_one_seed(),
         });
-        let (_, spans) = edits::keep(&spans, old.latency_ns, |nth| spans[nth].start.at_ns <= record.clock_ns);
+        let (_, mut spans) = edits::keep(&spans, old.latency_ns, |nth| spans[nth].start.at_ns <= record.clock_ns);
+        whole.into_iter().for_each(|whole| whole.lend_undoings(&mut spans, record.clock_ns, old.latency_ns));
         let (start_ns, limit_ns) = (new.fork_at_ns.unwrap_or(0), old.limit_ns.min(new.limit_ns));
         let reach_ns = new.sweeps.iter().map(|sweep| start_ns + sweep.reach_ns());
         let last_ns = spans.iter().map(|span| span.end_ns() + MAX_DELAY_NS).chain(reach_ns).max().unwrap_or(0);
         let window_ns = [spans.first().map_or(0, |first| first.start.at_ns.min(start_ns)), last_ns];
-        let (met, zones) = (met(old, record), Zones::of(old, &spans));
+        let (sweeps, zones) = (crate::explore::sweeps(new), Zones::of(old, &spans));
         let starts_ns = Vec::from_iter(spans.iter().map(|span| span.start.at_ns));
         let since_ns = |at_ns| starts_ns.iter().copied().rfind(|start_ns| *start_ns < at_ns).unwrap_or(0);
         let step = |span: Span| Step {
-            was_spared: [!met(&span.start), !span.end.as_ref().is_some_and(&met)],
-            spared_needs: unmet_by(&span, old, record),
+            earliest_ns: earliest_ns(&sweeps, start_ns, &span, new).map_or(0, |at_ns| at_ns.min(span.start.at_ns)),
             forks: forks.extract_if(.., |fork| fork.at_ns == span.start.at_ns).collect(),
             cues: cues(&span.start, record),
             landmarks: landmarks(&span.start, since_ns(span.start.at_ns), record),
@@ -153,32 +141,6 @@ impl Target {
         let steps = spans.into_iter().map(step).collect();
         let tables = old.members.iter().map(|member| member.table.clone()).collect();
         Self { steps, forks, tables, zones, window_ns, limit_ns }
-    }
-
-    /// Tells of the first of a trial's faults and undoings that did less in a run than it did in the failure.
-    pub fn first_missed(&self, aimed: &Aimed, episode: &Episode, record: &Record) -> Option<String> {
-        let met = met(episode, record);
-        let mut edges = self.steps.iter().zip(&aimed.spans).flat_map(|(step, span)| {
-            [&span.start].into_iter().chain(&span.end).enumerate().map(move |(nth, fault)| (step, nth, fault))
-        });
-        edges.find_map(|(step, nth, fault)| {
-            let is_needed =
-                |it: &&UnmetNeed| step.spared_needs.as_ref().is_some_and(|all| !all[nth].contains(&it.need));
-            let lack = match () {
-                () if step.was_spared[nth] => return None,
-                () if !met(fault) => "came after the verdict, or did nothing",
-                () => &unmet_needs(fault, episode, record).into_iter().find(is_needed)?.lack,
-            };
-            let (line, at) = (fault.action.to_line(&episode.member_names()), format_duration(fault.at_ns));
-            Some(format!("the fault `{line}` at {at} {lack}"))
-        })
-    }
-
-    /// If an earlier version recorded the failure, only another run that fails so tells what it can do without.
-    pub fn hear_of_recurrence(&mut self, aimed: &Aimed, episode: &Episode, record: &Record) {
-        for (step, span) in self.steps.iter_mut().zip(&aimed.spans).filter(|(step, _)| step.spared_needs.is_none()) {
-            step.spared_needs = unmet_by(span, episode, record);
-        }
     }
 
     pub fn start(&self, seed: Option<u64>, in_every_way: bool) -> Aimed {
@@ -248,7 +210,8 @@ impl Target {
         let (old_ns, lasting_ns) = (step.span.start.at_ns, step.span.end_ns() - step.span.start.at_ns);
         let (before, after): (Vec<_>, Vec<_>) = self.edges(aimed).partition(|(edge_ns, _)| *edge_ns <= old_ns);
         let usual_ns = before.iter().max().map_or(old_ns, |(edge_ns, new_ns)| new_ns + (old_ns - edge_ns));
-        let from_ns = before.iter().map(|(_, new_ns)| new_ns + 1).fold(self.window_ns[0], u64::max);
+        let from_ns =
+            before.iter().map(|(_, new_ns)| new_ns + 1).fold(self.window_ns[0].max(step.earliest_ns), u64::max);
         let latest_ns = self.window_ns[1].saturating_sub(lasting_ns).max(usual_ns).min(end_ns);
         let until_ns = after.iter().map(|(_, new_ns)| *new_ns).fold(latest_ns, u64::min);
         Room { usual_ns: usual_ns.max(from_ns), times_ns: from_ns..=until_ns }
@@ -379,6 +342,10 @@ impl Step {
 }
 
 impl Aimed {
+    pub fn spans(&self) -> &[Span] {
+        &self.spans
+    }
+
     pub fn is_by_cue(&self) -> bool {
         self.ways.contains(&Way::Cue)
     }

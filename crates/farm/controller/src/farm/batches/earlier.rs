@@ -3,7 +3,7 @@
 use super::{Batches, searches::Searches};
 use crate::farm::state::BatchRecord;
 use lockstep_api::{ErrorKind, Result, RetrySettings, Submission};
-use lockstep_episode::{Episode, guess_tables};
+use lockstep_episode::{Branch, Episode, guess_tables};
 use tokio::task::spawn_blocking;
 
 impl Batches<'_> {
@@ -53,8 +53,16 @@ impl Batches<'_> {
                 return Ok(None);
             }
             old.episodes.iter_mut().chain(&mut new.episodes).for_each(Episode::forget_marks);
-            // A retry named no failure, and a shrink had no record either.
-            new.retry = new.retry.filter(|_| old.retry.is_some()).map(|it| RetrySettings { failure: None, ..it });
+            // Up to 9b1f49ad a retry named no failure, and a shrink may have had no record. Up to 0ff946fc neither had a
+            // plan, and a retry had only the written branches of its file.
+            if old.retry.as_ref().is_none_or(|old| old.plan.is_none()) && new.retry.is_some() {
+                new.episodes.iter_mut().for_each(|episode| episode.branches.retain(Branch::is_written));
+                new.retry = new.retry.zip(old.retry.as_ref()).map(|(it, old)| RetrySettings {
+                    failure: it.failure.filter(|_| old.failure.is_some()),
+                    plan: None,
+                    ..it
+                });
+            }
             if old != new {
                 // It may not have had tables.
                 for episode in &mut new.episodes {

@@ -1,0 +1,37 @@
+# The whole plan, and one run of the file
+
+## The problem
+
+`retry` knew only the faults that had begun, or that a shrink had kept. It guessed the rest from the new file: which branch the failure came from, whether it came before the fork, and whether a plan had been tried already.
+Those guesses ran by turns, and other failures in them were dropped. Seven scripts showed a false `fixed` or a false `still_fails`, and two attempts to refine the guesses [were undone](bugs/retry-of-a-failure-before-the-fork-never-heals.md).
+
+## The rule
+
+`fixed` needs `run` of the new file not to fail that way, and the failed branch's whole plan to pass.
+
+| question | options | chosen, and why |
+|---|---|---|
+| Where does the whole plan come from? | `branch.toml`, the new file, or a file of its own | `plan.json`. Users edit `branch.toml`, a finding's is shrunk, and the new file may have changed. A search's finding carries it, and a shrink is handed it, so `collect` of a detached one has it too |
+| Is it skipped where an aimed run had the same faults? | Yes or no | No. Skipping a plan as tried is what broke the first attempt. It costs one run for each seed, which follows the aimed run's recording up to the first fault |
+| Who runs the file? | The command, as a second batch, or the retry itself | The retry, with a job for each trunk. A second batch would leave `--detach`, HTTP and a change of leader without the rule |
+| Does a failed branch of the file count in the new programs' rate? | Yes or no | No. It has its own line, and can only withhold `fixed`, so Fisher's figure stays an upper bound |
+| Which undoing does an aimed fault get, if a shrink has moved it? | Match by time, or by action | That of the nearest fault of the whole plan with the same action which would have been in force at the failure. Any of those is a length that the plan itself has |
+| What of results with no plan? | Take the run's faults for it, or never say `fixed` | The run's faults only where they are known to be the plan: it is no finding, and its episode has the branch's name. Otherwise `no_verdict`. The file's run alone would miss a new failure of the branch, and a search's plan before its shrink |
+| What must a fault meet? | What all, any or the first of the old programs' new failures met | The first, by its trial's number. With "all", one failure that came early would excuse a fault for good. Passes keep what they lacked and are judged later, so no order of runs matters |
+
+`plans_like`, `came_before_fork`, `origins`, `with_drawn`, `with_written` and `was_spared` are gone. 0ff946fc has them.
+
+## Evidence
+
+`files.rs` in the simulated search draws 150 files with trunks, up to 40 branches, sweeps and shrinks, and takes a run of the file as its judge.
+FIGURES
+
+A wrong guess: a drawn fault is not marked optional, so the whole plan at first demanded that every drawn fault act. A sweep's branch may miss one, and the script with an idle disk fault caught it.
+
+Several simulated programs took it for granted that every run has a fault. The file's own run may have none.
+
+## What is left
+
+- A written fault of the whole plan that never acts gives `no_verdict`, as `run` gives `incomplete`. Only a new failure with a corrected file changes that plan.
+- A search's whole plan is harsher than its shrunk finding, so another bug may show in it and give `fails_otherwise`. Muting that bug is the way on.
+- `collect` cannot ask a farm for a batch's episodes, so it knows no plan of a branch that failed before its fork.
