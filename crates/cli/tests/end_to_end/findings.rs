@@ -239,7 +239,12 @@ fn a_sweep_keeps_no_written_branch_from_a_retry() {
         "e.toml",
         format!("{episode}\nsweep = [{{ count = 1, faults = 1, actions = ['clock'], members = ['m'] }}]"),
     );
-    farm.lockstep(&["retry", "out/e.back", "e.toml", "--runs", "3", "--set", "most=20"]).exits(0);
+    // The sweep's branch never frees the disk, so `run` fails it. No other run of the retry lacks the written branch.
+    farm.lockstep(&["run", "e.toml", "--set", "most=20", "--out", "new"]).exits(1);
+    let retry = ["retry", "out/e.back", "e.toml", "--runs", "3", "--set", "most=20", "--json"];
+    let status: Value = farm.lockstep(&retry).exits(1).stdout.parse().unwrap();
+    assert_eq!([&status["retry"]["after"]["passed"], &status["retry"]["file"]["failed"]], [3, 1]);
+    farm.lockstep(&[&retry[..], &["--branch", "back"]].concat()).exits(0);
 }
 
 #[test]

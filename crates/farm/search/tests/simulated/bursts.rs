@@ -29,7 +29,11 @@ fn retry(new_ns: u64, open_ns: u64) -> Conclusion {
         record
     };
     let mut farm = Farm::new(new.clone(), Goal::Retry, 100_000, 1);
-    farm.search = farm.search.retrying(&old, &new, &RetrySettings { record: run(&old), failure: None, runs: Some(4) });
+    farm.search = farm.search.retrying(
+        &old,
+        &new,
+        &RetrySettings { plan: Some(WholePlan::of(&old)), record: run(&old), failure: None, runs: Some(4) },
+    );
     while farm.step(run) {
         if farm.runs.is_multiple_of(7) {
             farm.change_leader();

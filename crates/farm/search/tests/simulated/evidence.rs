@@ -21,13 +21,26 @@ fn retry_between(
     seed: u64,
     fails: impl Fn(bool, u64, &[u64]) -> Option<&'static str>,
 ) -> Retried {
+    retry_shrunk(old, old, new, seed, fails)
+}
+
+/// The same of a failure that was shrunk from `whole`.
+fn retry_shrunk(
+    old: &Episode,
+    whole: &Episode,
+    new: &Episode,
+    seed: u64,
+    fails: impl Fn(bool, u64, &[u64]) -> Option<&'static str>,
+) -> Retried {
     let run = |episode: &Episode| {
         let member = |(index, name)| MemberRecord { index, name, ..MemberRecord::default() };
         let members = (0..).zip(episode.member_names()).map(member).collect();
         let mut record = Record { outcome: Some(Outcome::Pass), clock_ns: 200 * SECOND, members, ..Record::default() };
         let seconds = Vec::from_iter(episode.faults.iter().map(|fault| fault.at_ns / SECOND));
-        if let Some(reason) =
-            fails(episode.limit_ns == new.limit_ns, derive_seed(episode.seed.unwrap(), "") % 100, &seconds)
+        // The file's own run may have no fault, and a bug that needs one does not show then.
+        if (old.faults.is_empty() || !seconds.is_empty())
+            && let Some(reason) =
+                fails(episode.limit_ns == new.limit_ns, derive_seed(episode.seed.unwrap(), "") % 100, &seconds)
         {
             record.end(Cause::Exited, reason);
         }
@@ -36,7 +49,11 @@ fn retry_between(
     let mut seeded = (seed << 16..).map(|seed| Episode { seed: Some(seed), ..old.clone() });
     let old = seeded.find(|it| run(it).reason.as_deref() == Some("lost")).unwrap();
     let mut farm = Farm::new(new.clone(), Goal::Retry, 100_000, 1);
-    farm.search = farm.search.retrying(&old, new, &RetrySettings { record: run(&old), failure: None, runs: None });
+    farm.search = farm.search.retrying(
+        &old,
+        new,
+        &RetrySettings { plan: Some(WholePlan::of(whole)), record: run(&old), failure: None, runs: None },
+    );
     while farm.step(run) {
         if farm.runs.is_multiple_of(97) {
             farm.change_leader();
@@ -199,10 +216,32 @@ fn a_trunks_faults_come_alone_too_where_a_sweep_or_a_search_has_them_so() {
         Episode { faults: vec![freeze.clone(), thaw(50)], fork_at_ns: Some(11 * SECOND), branches, ..episode("") };
     for (name, new) in [("sweep-0", swept.clone()), ("search-7", Episode { sweeps: Vec::new(), ..swept })] {
         let drawn = new.only_branch(&Branch { name: name.into(), faults: Vec::new(), trunk: 0 });
-        let old = Episode { faults: vec![freeze.clone(), thaw(15)], limit_ns: new.limit_ns - 1, ..drawn };
+        let old = Episode { faults: vec![freeze.clone(), thaw(15)], limit_ns: new.limit_ns - 1, ..drawn.clone() };
         let fails = |is_new, _, seconds: &[u64]| {
             (seconds.get(1)? - seconds[0] >= if is_new { 20 } else { 5 }).then_some("lost")
         };
-        assert_eq!(retry_between(&old, &new, 0, fails).conclusion, Conclusion::StillFails, "{name}");
+        assert_eq!(retry_shrunk(&old, &drawn, &new, 0, fails).conclusion, Conclusion::StillFails, "{name}");
     }
+}
+
+#[test]
+fn a_fix_says_where_a_bug_could_still_be() {
+    let tried = std::cell::RefCell::new(Vec::new());
+    let retried = retry(0, &[62], |is_new, _, seconds| {
+        tried.borrow_mut().extend(seconds.first().filter(|_| is_new));
+        (*seconds.first()? < 20 || !is_new && seconds[0] == 62).then_some("lost")
+    });
+    let [from, until] = retried.untried_ns.unwrap().map(|at_ns| at_ns / SECOND);
+    // Every time before 20 s fails.
+    assert_eq!(
+        (retried.conclusion, from, until),
+        (Conclusion::Fixed, 0, tried.take().into_iter().filter(|at| *at >= 20).min().unwrap())
+    );
+    assert!(retried.early_failures_ns.len() > 3 && retried.early_failures_ns.iter().all(|at_ns| *at_ns < 20 * SECOND));
+    let status = SearchStatus { retry: Some(retried), ..SearchStatus::default() };
+    let said = lockstep_search::summary::remarks(&status).join("\n");
+    assert!(
+        said.contains("both programs fail that way if the faults begin at") && said.contains("widest gap"),
+        "{said}"
+    );
 }

@@ -10,7 +10,7 @@ mod retries;
 mod twins;
 
 use ladder::{Ladder, Log, MILLISECOND, SECOND, episode};
-use lockstep_api::{ClusterId, Goal, RetrySettings, SearchSettings, SearchStatus};
+use lockstep_api::{ClusterId, Goal, RetrySettings, SearchSettings, SearchStatus, WholePlan};
 use lockstep_episode::{Action, Episode, Fault};
 use lockstep_record::{Cause, Outcome, Record};
 use lockstep_search::{Job, Search};
@@ -260,8 +260,12 @@ fn a_shrink_accepts_only_the_failure_that_it_was_given() {
     let failed = many_faults();
     for (reason, findings) in [("lost a write", 1), ("bad settings", 0)] {
         let mut farm = Farm::new(failed.clone(), Goal::Shrink, 1000, 1);
-        let settings =
-            RetrySettings { failure: None, record: Record::failed(Cause::Exited, "lost a write"), runs: None };
+        let settings = RetrySettings {
+            plan: None,
+            failure: None,
+            record: Record::failed(Cause::Exited, "lost a write"),
+            runs: None,
+        };
         farm.search = farm.search.retrying(&failed, &failed, &settings);
         assert_eq!(farm.finish(|_| Record::failed(Cause::Exited, reason)).findings.len(), findings);
     }
@@ -336,7 +340,12 @@ fn a_finding_whose_results_are_lost_is_run_again_long_after_the_time_is_up() {
         let mut before = farm.finish(|episode| ladder.run(episode));
         if is_retry {
             let failed = farm.kept[&before.findings[0].cluster].clone();
-            let settings = RetrySettings { failure: None, record: ladder.run(&failed), runs: Some(2) };
+            let settings = RetrySettings {
+                plan: Some(WholePlan::of(&failed)),
+                failure: None,
+                record: ladder.run(&failed),
+                runs: Some(2),
+            };
             farm = Farm::new(episode(SWEEP), Goal::Retry, 500, 1);
             farm.search = farm.search.retrying(&failed, &episode(SWEEP), &settings);
             before = farm.finish(|episode| ladder.run(episode));

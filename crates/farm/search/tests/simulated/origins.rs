@@ -6,13 +6,13 @@ use lockstep_episode::Branch;
 use lockstep_record::MemberRecord;
 
 /// Freezes and thaws by turns.
-fn freezes(member: u16, seconds: &[u64], drawn: bool) -> Vec<Fault> {
+pub fn freezes(member: u16, seconds: &[u64], drawn: bool) -> Vec<Fault> {
     let actions = [Action::Freeze { member }, Action::Thaw { member }].into_iter().cycle();
     seconds.iter().zip(actions).map(|(at, it)| Fault { drawn, ..Fault::new(at * SECOND, it) }).collect()
 }
 
 /// A run ends once some member or other has been frozen for its driver's patience.
-fn run(episode: &Episode, patience_seconds: u64) -> Record {
+pub fn run(episode: &Episode, patience_seconds: u64) -> Record {
     let member = |(index, name)| MemberRecord { index, name, ..MemberRecord::default() };
     let members = (0..).zip(episode.member_names()).map(member).collect();
     let mut record = Record { outcome: Some(Outcome::Pass), clock_ns: 200 * SECOND, members, ..Record::default() };
@@ -35,11 +35,21 @@ fn run(episode: &Episode, patience_seconds: u64) -> Record {
 
 /// The old programs had a patience of 5 s, and failed with these faults.
 fn retry(file: &Episode, faults: Vec<Fault>, patience_seconds: u64) -> Conclusion {
+    retry_shrunk(file, faults.clone(), faults, patience_seconds)
+}
+
+/// The same, if a shrink has left those of a whole plan.
+fn retry_shrunk(file: &Episode, faults: Vec<Fault>, whole: Vec<Fault>, patience_seconds: u64) -> Conclusion {
     let (sweeps, branches) = Default::default();
     let mut old = Episode { faults, sweeps, branches, limit_ns: file.limit_ns - 1, ..file.clone() };
-    old.faults.sort_by_key(|fault| fault.at_ns);
+    let mut whole = Episode { faults: whole, ..old.clone() };
+    [&mut old, &mut whole].into_iter().for_each(|it| it.faults.sort_by_key(|fault| fault.at_ns));
     let mut farm = Farm::new(file.clone(), Goal::Retry, 100_000, 1);
-    farm.search = farm.search.retrying(&old, file, &RetrySettings { record: run(&old, 5), failure: None, runs: None });
+    farm.search = farm.search.retrying(
+        &old,
+        file,
+        &RetrySettings { plan: Some(WholePlan::of(&whole)), record: run(&old, 5), failure: None, runs: None },
+    );
     let status = farm.finish(|it| run(it, if it.limit_ns == file.limit_ns { patience_seconds } else { 5 }));
     status.retry.unwrap().conclusion
 }
@@ -66,7 +76,11 @@ fn drawn_faults_come_though_one_of_the_files_failed_before_them() {
 #[test]
 fn a_drawn_fault_runs_into_one_of_the_files_that_a_shrink_has_dropped() {
     let file = swept("faults = 1\ngap = ['10s', '10s']\nlasting = ['28s', '30s']", &[38, 49]);
-    assert_eq!([34, 45].map(|patience| retry(&file, freezes(1, &[13, 19], true), patience)), [StillFails, Fixed]);
+    let (shrunk, whole) = (freezes(1, &[13, 19], true), [file.faults.clone(), freezes(1, &[10, 38], true)].concat());
+    assert_eq!(
+        [34, 45].map(|patience| retry_shrunk(&file, shrunk.clone(), whole.clone(), patience)),
+        [StillFails, Fixed]
+    );
 }
 
 #[test]

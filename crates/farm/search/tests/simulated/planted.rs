@@ -142,7 +142,11 @@ impl Program {
             ..episode(&format!("faults = 1\ngap = ['1s', '1s']\nlasting = ['1s', '1s']\n{sweep}"))
         };
         let mut farm = Farm::new(file.clone(), Goal::Retry, 100_000, 1);
-        farm.search = farm.search.retrying(&old, &file, &RetrySettings { record, failure, runs: None });
+        farm.search = farm.search.retrying(
+            &old,
+            &file,
+            &RetrySettings { plan: Some(WholePlan::of(&old)), record, failure, runs: None },
+        );
         let run = |it: &Episode| if it.limit_ns == file.limit_ns { new } else { self }.run(it, Focus::Cues(&it.cues));
         while farm.step(run) {
             if farm.runs.is_multiple_of(41) {
@@ -247,6 +251,10 @@ fn a_parents_line_beside_a_known_subtest_shows_no_fix() {
         record
     };
     let mut farm = Farm::new(file.clone(), Goal::Retry, 1000, 1);
-    farm.search = farm.search.retrying(&old, &file, &RetrySettings { record: run(&old), failure: None, runs: Some(6) });
+    farm.search = farm.search.retrying(
+        &old,
+        &file,
+        &RetrySettings { plan: Some(WholePlan::of(&old)), record: run(&old), failure: None, runs: Some(6) },
+    );
     assert_eq!(farm.finish(run).retry.unwrap().conclusion, Conclusion::NoVerdict);
 }

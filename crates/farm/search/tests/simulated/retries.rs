@@ -22,7 +22,7 @@ fn retry_for(runs: Option<u32>, old: impl Fn(&Episode) -> Record, new: impl Fn(&
     let mut search = Farm::new(episode(SWEEP), Goal::First, 10_000, 1);
     let cluster = search.finish(|episode| BROKEN.run(episode)).findings[0].cluster;
     let failed = &search.kept[&cluster];
-    let settings = RetrySettings { failure: None, record: BROKEN.run(failed), runs };
+    let settings = RetrySettings { plan: Some(WholePlan::of(failed)), failure: None, record: BROKEN.run(failed), runs };
     let mended = Episode { limit_ns: failed.limit_ns + 1, ..episode(SWEEP) };
     let mut farm = Farm::new(mended.clone(), Goal::Retry, 10_000, 1);
     farm.search = farm.search.retrying(failed, &mended, &settings);
@@ -88,7 +88,7 @@ fn no_fix_is_shown_by_runs_that_missed_a_fault_or_its_line() {
     let finds_nothing_to_hit = with(|episode, record| {
         for Fault { at_ns, action, .. } in episode.faults.iter().take(1) {
             let idle = IdleFault { at_ns: *at_ns, action: action.name().to_owned() };
-            record.members[usize::from(action.member().unwrap())].idle_faults.push(idle);
+            record.members[usize::from(action.member().unwrap_or(0))].idle_faults.push(idle);
         }
     });
     let words_one_line_otherwise = with(|_, record| {
@@ -144,7 +144,11 @@ fn no_fault_comes_forward_to_hide_a_failure() {
         record
     };
     let mut farm = Farm::new(new.clone(), Goal::Retry, 10_000, 1);
-    farm.search = farm.search.retrying(&old, &new, &RetrySettings { failure: None, record: run(&old), runs: Some(6) });
+    farm.search = farm.search.retrying(
+        &old,
+        &new,
+        &RetrySettings { plan: Some(WholePlan::of(&old)), failure: None, record: run(&old), runs: Some(6) },
+    );
     let Retried { before, after, conclusion, .. } = farm.finish(run).retry.unwrap();
     assert_eq!((before.failed, after.failed, conclusion), (6, 6, Conclusion::StillFails));
 }
@@ -175,7 +179,11 @@ fn the_loss_of_a_zone_follows_the_leader_as_a_whole() {
         record
     };
     let mut farm = Farm::new(new.clone(), Goal::Retry, 10_000, 1);
-    farm.search = farm.search.retrying(&old, &new, &RetrySettings { record: run(&old), failure: None, runs: Some(20) });
+    farm.search = farm.search.retrying(
+        &old,
+        &new,
+        &RetrySettings { plan: Some(WholePlan::of(&old)), record: run(&old), failure: None, runs: Some(20) },
+    );
     let Retried { before, conclusion, .. } = farm.finish(run).retry.unwrap();
     assert_eq!((before.failed, conclusion), (20, Conclusion::Fixed));
 }
@@ -188,7 +196,7 @@ fn a_fault_that_now_and_then_does_nothing_before_and_after_hides_no_fix() {
             let mut record = if misses { MENDED } else { ladder }.run(episode);
             for Fault { at_ns, action, .. } in episode.faults.iter().take(misses.into()) {
                 let idle = IdleFault { at_ns: *at_ns, action: action.name().to_owned() };
-                record.members[usize::from(action.member().unwrap())].idle_faults.push(idle);
+                record.members[usize::from(action.member().unwrap_or(0))].idle_faults.push(idle);
             }
             record
         }
@@ -206,14 +214,20 @@ fn a_retry_whose_new_programs_have_yet_to_end_does_not_blame_the_old() {
     let new = Episode { limit_ns: old.limit_ns + 1, ..old.clone() };
     let mut record = MENDED.run(&old);
     record.end(Cause::Exited, "lost");
-    for (runs, conclusion) in [(1, Conclusion::TooSeldom), (5, Conclusion::NoVerdict)] {
-        let settings = RetrySettings { failure: None, record: record.clone(), runs: Some(runs) };
+    for (runs, at_last) in [(1, Conclusion::TooSeldom), (5, Conclusion::Fixed)] {
+        let settings =
+            RetrySettings { plan: Some(WholePlan::of(&old)), failure: None, record: record.clone(), runs: Some(runs) };
         let mut search = Farm::new(new.clone(), Goal::Retry, 100, 1).search.retrying(&old, &new, &settings);
         let jobs = Vec::from_iter(std::iter::from_fn(|| search.next(Duration::ZERO)));
         for (number, _) in jobs.iter().filter(|(_, job)| job.episode.limit_ns == old.limit_ns) {
             search.hear(Duration::ZERO, *number, None, ClusterId((*number).into()), &record);
         }
         let retried = search.status(Duration::from_secs(100)).retry.unwrap();
-        assert_eq!((retried.before.failed, retried.after.runs(), retried.conclusion), (runs, 0, conclusion));
+        assert_eq!((retried.before.failed, retried.after.runs(), retried.conclusion), (runs, 0, Conclusion::NoVerdict));
+        assert!(lockstep_search::summary::conclusion(&retried).contains("raise --for"));
+        let mut farm = Farm { search, ..Farm::new(new.clone(), Goal::Retry, 100, 1) };
+        farm.change_leader();
+        let status = farm.finish(|it| MENDED.run(it));
+        assert_eq!(status.retry.unwrap().conclusion, at_last);
     }
 }
