@@ -3,6 +3,7 @@
 mod accounts;
 mod bursts;
 mod evidence;
+mod files;
 mod ladder;
 mod origins;
 mod planted;
