@@ -9,7 +9,7 @@ use crate::{
     print::{Printer, harmless, stamp},
 };
 use itertools::Itertools;
-use lockstep_api::{AppliedFault, LogLine, LogQuery, Record, Report};
+use lockstep_api::{AppliedFault, FailureKind, LogLine, LogQuery, Record, Report};
 use lockstep_search::why::{Answer, Jump, LaterFaults, Point};
 use serde::Serialize;
 
@@ -84,6 +84,7 @@ pub async fn print(
     run: &Results,
     report: &Report,
     record: &Record,
+    failure: &FailureKind,
     curves: Vec<Answer>,
 ) -> Result<()> {
     let mut moments = Vec::new();
@@ -96,7 +97,6 @@ pub async fn print(
         moments.push(moment);
     }
     moments.sort_by_key(|moment| moment.at_ns);
-    let failure = &report.failures[0];
     printer.value(&serde_json::json!({ "failure": failure, "curves": curves, "moments": moments }), || {
         let plots = curves.iter().map(|curve| plot(curve, curves.len() > 1));
         let none = moments.is_empty().then(|| "No moment makes it surely likelier than it was at the boot.".to_owned());

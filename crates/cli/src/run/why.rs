@@ -11,7 +11,10 @@ use crate::{
 use futures_util::{TryFutureExt, TryStreamExt};
 use lockstep_api::{Cause, Client, ErrorKind, FailureKind, KeepPasses, Outcome, Submission, Verdict, word};
 use lockstep_episode::Episode;
-use lockstep_search::{failure::alike, why::Inquiry};
+use lockstep_search::{
+    failure::{alike, is_muted_by},
+    why::Inquiry,
+};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -37,10 +40,11 @@ impl Why {
             return refuse(format!("it cannot be replayed: {why}"));
         }
         let found = interrupt.or(found_failure(&run)).await?;
-        let Some(failure) = found.as_ref().or(report.failures.first()) else {
+        let mut replay = Episode { spread: None, ..interrupt.or(run.replay()).await? };
+        let unmuted = report.failures.iter().find(|it| !replay.mute.iter().any(|pattern| is_muted_by(it, pattern)));
+        let Some(failure) = found.as_ref().or(unmuted).or(report.failures.first()) else {
             return refuse("an earlier version recorded it".into());
         };
-        let mut replay = Episode { spread: None, ..interrupt.or(run.replay()).await? };
         let temporary = if self.farm.is_given() { None } else { Some(temporary_farm(None, &[], interrupt).await?) };
         let client = &temporary.as_ref().map_or_else(|| self.farm.client(), |farm| Ok(farm.client().clone()))?;
         interrupt.or(super::replay::upload(client, &run, &mut replay).err_into()).await?;
@@ -54,7 +58,7 @@ impl Why {
                 inquiry.hear(tries[episode as usize], report.failures.iter().any(|its| alike(&replay, its, failure)));
             }
         }
-        interrupt.or(moments::print(printer, &run, &report, &record, inquiry.answers())).await?;
+        interrupt.or(moments::print(printer, &run, &report, &record, failure, inquiry.answers())).await?;
         Ok(Exit::PASSED)
     }
 

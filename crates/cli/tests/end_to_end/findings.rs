@@ -283,3 +283,19 @@ fn faults_that_came_after_a_failure_are_retried_too() {
         farm.lockstep(&["retry", "out/e", "e.toml", "--runs", "3", "--set", most]).exits(code);
     }
 }
+
+#[test]
+fn why_names_the_failure_that_it_examines_and_passes_over_a_muted_one() {
+    let farm = Farm::up(1);
+    farm.write("e.toml", format!("mute = ['TestBanner']{SUITE}").replace("[[sweep]]", "[[sweep]]\ncount = 1"));
+    farm.lockstep(&["search", "e.toml", "--first"]).exits(1);
+    farm.lockstep(&["run", "e.toml"]).exits(1);
+    for folder in ["out/e.failure-1", "out/e.sweep-0"] {
+        assert_eq!(farm.lockstep(&["why", folder, "--json"]).json()["failure"]["test"], "TestReads");
+    }
+    farm.lockstep(&["shrink", "out/e.sweep-0"]).ok();
+    assert_eq!(
+        farm.read("shrunk/e.sweep-0/report.json").parse::<Value>().unwrap()["faults"].as_array().unwrap().len(),
+        1
+    );
+}
