@@ -240,6 +240,14 @@ class Batch(BaseModel, frozen=True):
     waiting_for: str | None = None
 
 
+class Resemblance(BaseModel, frozen=True):
+    """A known failure that differs from a new one only in its line."""
+
+    signature: str
+    place: str
+    batch: str | None
+
+
 class FailureGroup(BaseModel, frozen=True):
     """The episodes that failed in one way. ``example`` is the id of the first, and ``episode`` its name."""
 
@@ -252,6 +260,7 @@ class FailureGroup(BaseModel, frozen=True):
     episode: str
     new: bool | None
     first_batch: str | None
+    resembles: Resemblance | None = None
 
 
 class Finding(BaseModel, frozen=True):

@@ -8,7 +8,7 @@ use crate::{
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{ErrorKind, FailureGroup, FailureKind, Finding, SearchStatus, text::percent};
+use lockstep_api::{ErrorKind, FailureGroup, FailureKind, Finding, Resemblance, SearchStatus, text::percent};
 use lockstep_search::failure::{self, Fingerprint, Groups};
 use std::{
     collections::BTreeSet,
@@ -122,7 +122,10 @@ pub fn table_of_failures(groups: &[FailureGroup], most: usize) -> String {
         ("FIRST BATCH", |group| group.first_batch.clone()),
         ("EXAMPLE", |group| group.example.map(|id| id.to_string())),
         ("EPISODE", |group| Some(group.episode.clone())),
-        ("CAUSE", |group| Some(group.message.chars().take(MESSAGE_CHARS).collect())),
+        ("CAUSE", |group| {
+            let message = String::from_iter(group.message.chars().take(MESSAGE_CHARS));
+            Some([message].into_iter().chain(group.resembles.iter().map(Resemblance::hint)).join("; "))
+        }),
     ];
     let columns = Vec::from_iter(columns.iter().filter(|(_, cell)| groups.iter().any(|group| cell(group).is_some())));
     let row = |group| {

@@ -286,6 +286,7 @@ impl Summary {
             for group in &mut groups {
                 if let Some(known) = history.get(&group.signature) {
                     (group.new, group.first_batch) = (known.new, known.first_batch.clone());
+                    group.resembles.clone_from(&known.resembles);
                 }
             }
             writeln!(io::stdout(), "\n{}\n", table_of_failures(&groups, CAUSES_LISTED))?;

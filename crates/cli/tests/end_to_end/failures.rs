@@ -174,3 +174,21 @@ fn a_line_has_moved_only_if_the_programs_have_changed() {
         }
     }
 }
+
+#[test]
+fn a_junit_file_that_the_member_booted_with_is_no_cause() {
+    let scratch = Scratch::new();
+    let old = r#"<testsuite><testcase name="a"><failure message="last week"/></testcase></testsuite>"#;
+    scratch.write("app/junit.xml", old).write("app/settings.xml", "<settings/>");
+    for files in ["'/app' = 'app'", "'/app/junit.xml' = 'app/junit.xml', '/app/settings.xml' = 'app/settings.xml'"] {
+        for (script, cause) in [("touch /app/*", "no db"), ("sed -i s/last/this/ /app/junit.xml", "a: this week")] {
+            let command = json!(["sh", "-c", format!("{script}; echo no db; exit 4")]);
+            let member =
+                format!("name = 'm', verdict = true, command = {command}, results = ['/app'], files = {{ {files} }}");
+            scratch.run(&format!("member = [{{ {member} }}]"), &[]).exits(1);
+            assert_eq!(column(&scratch, &["out"], "message"), json!([format!("m exited with 4: {cause}")]));
+            let is_kept = |name: &str| scratch.path(&format!("out/episode/results/m/app/{name}.xml")).exists();
+            assert_eq!(["settings", "junit"].map(is_kept), [true, cause != "no db"]);
+        }
+    }
+}

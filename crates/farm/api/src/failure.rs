@@ -24,6 +24,26 @@ pub struct FailureGroup {
     pub new: Option<bool>,
     /// The earliest of those batches that failed this way, or else its own.
     pub first_batch: Option<String>,
+    /// If it is new, a known failure that differs from it only in its line. An edit may have moved that line.
+    #[serde(default)]
+    pub resembles: Option<Resemblance>,
+}
+
+/// A known failure with the same words and file as a new one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Resemblance {
+    pub signature: String,
+    /// Where it was raised, as `FILE:LINE`.
+    pub place: String,
+    /// The latest earlier batch that had such a failure, unless the comparison was with one batch or folder.
+    pub batch: Option<String>,
+}
+
+impl Resemblance {
+    pub fn hint(&self) -> String {
+        let batch = self.batch.as_ref().map(|batch| format!(" in {batch}")).unwrap_or_default();
+        format!("resembles the one at {}{batch}", self.place)
+    }
 }
 
 const UNKNOWN: &str = "an earlier release kept no cause; `lockstep collect` reads it from the output";

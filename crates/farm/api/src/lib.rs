@@ -43,7 +43,7 @@ pub use cluster::{
 };
 pub use conclusion::{BatchConclusion, BatchResult};
 pub use error::{Error, ErrorKind, Result};
-pub use failure::FailureGroup;
+pub use failure::{FailureGroup, Resemblance};
 pub use host::{DrainRequest, Host, HostState};
 pub use lock::lock_or_give_up;
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};

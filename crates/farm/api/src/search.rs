@@ -347,32 +347,12 @@ pub struct FailureKind {
     /// The member's table in the episode file. A search's findings leave it out.
     #[serde(default)]
     pub table: Option<String>,
-    /// If it has a place and its member has uploads, a hash of the episode's uploads and that member's command.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub programs: Option<u32>,
-    /// The same without the times of the uploads' files, if the episode has its `contents`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub undated_programs: Option<u32>,
 }
 
 impl FailureKind {
     /// One of which only the reason is known.
     pub fn new(outcome: Outcome, reason: &str) -> Self {
-        let (member, status, assertion, message, test, suite, place, table, programs, undated_programs) =
-            Default::default();
-        Self {
-            outcome,
-            member,
-            status,
-            assertion,
-            reason: reason.to_owned(),
-            message,
-            test,
-            suite,
-            place,
-            table,
-            programs,
-            undated_programs,
-        }
+        let (member, status, assertion, message, test, suite, place, table) = Default::default();
+        Self { outcome, member, status, assertion, reason: reason.to_owned(), message, test, suite, place, table }
     }
 }

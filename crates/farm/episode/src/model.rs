@@ -59,7 +59,7 @@ pub struct Episode {
     pub mute: Vec<String>,
     /// In address order.
     pub members: Vec<Member>,
-    /// A hash of their uploads without the files' times, if the client packed them all. It changes no run.
+    /// Nothing reads it. Episodes that 0ff946fc stored have a hash of their uploads here.
     #[serde(default)]
     pub contents: Option<u32>,
     /// In time order; equal times keep the file's order. Those after the fork happen in every branch.

@@ -139,6 +139,12 @@ fn cause_rows(viewer: &Viewer, batch: &Batch, causes: &[FailureGroup]) -> Markup
                     @if group.new == Some(true) { span.badge.new { "new" } " " }
                     a href=[group.example.map(links::episode)] { (words) }
                     small { (more) " · as in " (group.episode) }
+                    @if let Some(like) = &group.resembles {
+                        small {
+                            "resembles the one at " (like.place)
+                            @if let Some(batch) = &like.batch { " in " (viewer.batch_link(batch)) }
+                        }
+                    }
                 }
                 td.number { a href=(all.link(batch)) { (counted(group.count, "episode")) } }
                 td.number { (percent(group.rate)) }

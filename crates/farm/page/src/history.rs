@@ -16,7 +16,7 @@ use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
 };
 
@@ -78,12 +78,10 @@ fn episode_names<'a>(columns: &'a [Column], part: &str) -> Vec<&'a String> {
 fn cause_rows(columns: &[Column]) -> Vec<Vec<Option<&FailureGroup>>> {
     let by_print = |column| Column::causes_by_fingerprint(column);
     let (mut left, mut rows) = (Vec::from_iter(columns.iter().map(by_print)), Vec::new());
-    let all = Vec::from_iter(left.iter().map(|groups| BTreeSet::from_iter(groups.keys().copied())));
     for (nth, column) in columns.iter().enumerate() {
         for print in column.causes.iter().take(CAUSES_SHOWN).map(|group| Fingerprint::of(&group.failure)) {
             if rows.len() < CAUSES_SHOWN && left[nth].contains_key(&print) {
-                let twins = left.iter_mut().zip(&all).map(|(left, own)| left.remove(&print.find_in(own, &all[nth])?));
-                rows.push(twins.collect());
+                rows.push(left.iter_mut().map(|left| left.remove(&print)).collect());
             }
         }
     }

@@ -108,15 +108,16 @@ fn in_output(folder: &Path, member: &str) -> io::Result<Said> {
 }
 
 fn in_files(folder: &Path, member: &str) -> io::Result<Vec<Case>> {
-    let mut cases = Vec::new();
-    for entry in walkdir::WalkDir::new(folder.join("results").join(member)).sort_by_file_name().into_iter().flatten() {
-        if entry.file_type().is_file() {
-            let mut file = BufReader::new(File::open(entry.path())?.take(BYTES_READ));
-            let head = file.fill_buf()?;
-            if head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(head).trim_ascii_start().starts_with(b"<") {
-                parse(file, &mut cases);
-            }
-        }
+    let entries = walkdir::WalkDir::new(folder.join("results").join(member)).sort_by_file_name().into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(|entry| in_file(entry.path())).flatten_ok().collect()
+}
+
+/// A file that is no JUnit report has none.
+pub fn in_file(path: &Path) -> io::Result<Vec<Case>> {
+    let (mut file, mut cases) = (BufReader::new(File::open(path)?.take(BYTES_READ)), Vec::new());
+    let head = file.fill_buf()?;
+    if head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(head).trim_ascii_start().starts_with(b"<") {
+        parse(file, &mut cases);
     }
     Ok(cases)
 }

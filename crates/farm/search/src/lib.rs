@@ -312,7 +312,7 @@ impl Search {
     pub fn status(&self, elapsed: Duration) -> SearchStatus {
         let finding = |Found { finding, shrinker }: &Found| Finding {
             cluster: shrinker.best().run.cluster,
-            failure: failure::with_programs(&self.base, shrinker.best().failure.clone()),
+            failure: shrinker.best().failure.clone(),
             faults: shrinker.best().run.faults_that_happened() as u32,
             shrunk: shrinker.is_done(),
             ..finding.clone()

@@ -211,3 +211,19 @@ fn a_file_that_another_service_mounts_alone_is_a_plain_file_of_its_folder() {
     scratch.jobs_pass_anywhere("c.yaml");
     assert_eq!(scratch.stdout("c", "a"), "new\n1\n1\n");
 }
+
+#[test]
+fn a_junit_file_in_a_mounted_folder_counts_once_it_is_written() {
+    let scratch = Scratch::new();
+    scratch.write(
+        "app/junit.xml",
+        r#"<testsuite><testcase name="a"><failure message="last week"/></testcase></testsuite>"#,
+    );
+    scratch.write("e.toml", "compose = 'c.yaml'\nservice.tests = { verdict = true, results = ['/work/junit.xml'] }");
+    for (script, cause) in [("true", "no db"), ("sed -i s/last/this/ /app/junit.xml", "a: this week")] {
+        let tests = service("sleep 1; echo no db; exit 4", json!({"volumes": ["./app:/work"]}));
+        let other = service(&format!("{script}; sleep 1d"), json!({"volumes": ["./app:/app"]}));
+        scratch.compose(json!({"services": {"tests": tests, "other": other}})).with_images(&["run", "e.toml"]).exits(1);
+        assert_eq!(scratch.report("e")["failures"][0]["message"], cause);
+    }
+}

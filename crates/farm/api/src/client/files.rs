@@ -26,15 +26,13 @@ type Wanted = (Source, Vec<PathBuf>);
 struct Uploaded {
     /// Each piece's place in the whole, and its name on the farm.
     pieces: Vec<(String, Source)>,
-    /// The digest without times of each piece that was packed here, by that name.
-    undated: Vec<(Source, Option<String>)>,
     dropped: Vec<PathBuf>,
     owners: Vec<(PathBuf, [u32; 2])>,
 }
 
 impl Uploaded {
     fn as_one(source: Source) -> Self {
-        Self { pieces: vec![(String::new(), source)], undated: Vec::new(), dropped: Vec::new(), owners: Vec::new() }
+        Self { pieces: vec![(String::new(), source)], dropped: Vec::new(), owners: Vec::new() }
     }
 }
 
@@ -50,17 +48,6 @@ fn entries(member: &Member) -> impl Iterator<Item = Wanted> {
             paths.range(Path::new(&file.path)..).skip(1).map_while(|other| other.strip_prefix(&file.path).ok());
         (file.source.clone(), inside.map(Path::to_owned).collect())
     })
-}
-
-/// As in [`Episode::contents`].
-fn contents(episode: &Episode, undated: &HashMap<Source, Option<String>>) -> Option<u32> {
-    let mut all = Vec::new();
-    for Member { name, image, files, .. } in &episode.members {
-        for (path, source) in image.iter().map(|it| ("", it)).chain(files.iter().map(|it| (&it.path[..], &it.source))) {
-            all.push((name, path, undated.get(source)?.as_ref()?));
-        }
-    }
-    (!all.is_empty()).then(|| lockstep_record::signs::hash(serde_json::json!(all).to_string().bytes()))
 }
 
 impl Client {
@@ -86,15 +73,14 @@ impl Client {
             uploaded => uploaded.map(|uploaded| (wanted, uploaded)),
         };
         let uploaded: Vec<_> = stream::iter(wanted).map(upload).buffer_unordered(SOURCES_AT_ONCE).try_collect().await?;
-        let (mut pieces, mut undated, mut lacking) = (HashMap::new(), HashMap::new(), BTreeSet::new());
-        for (wanted, Uploaded { pieces: its_pieces, undated: its_undated, dropped, owners }) in uploaded {
+        let (mut pieces, mut lacking) = (HashMap::new(), BTreeSet::new());
+        for (wanted, Uploaded { pieces: its_pieces, dropped, owners }) in uploaded {
             if let Source::Local(path) = &wanted.0 {
                 // Every boot makes its own `/dev`.
                 let is_missed = |below: &&PathBuf| !(images.contains(&wanted.0) && below.starts_with("dev"));
                 lacking.extend(dropped.iter().filter(is_missed).map(|below| path.join(below)));
             }
             pieces.insert(wanted, (its_pieces, owners));
-            undated.extend(its_undated);
         }
 
         let rename =
@@ -120,8 +106,6 @@ impl Client {
                     service.owners.extend(volumes_owners);
                 }
             }
-            // One that was uploaded before keeps its own.
-            episode.contents = contents(episode, &undated).or(episode.contents);
         }
         Ok(Vec::from_iter(lacking))
     }
@@ -134,14 +118,14 @@ impl Client {
         }
         let (path, whole) = (path.clone(), whole.clone());
         let upload = async |piece: Piece| {
-            let (below, (undated, archive)) = (piece.below.clone(), self.pack(piece).await?);
+            let (below, archive) = (piece.below.clone(), self.pack(piece).await?);
             let digest = archive.digest.clone();
             if let Err(archive) = self.lend(archive)
                 && !self.has_file(&digest).await?
             {
                 self.put_file(&archive.path, &digest).await?;
             }
-            Result::<_>::Ok(((below, Source::Stored(digest.clone())), (Source::Stored(digest), undated)))
+            Result::<_>::Ok((below, Source::Stored(digest)))
         };
         // An image or a recording is taken as it is.
         let unwanted = self.unwanted.clone().filter(|_| whole != [PathBuf::new()]);
@@ -152,14 +136,13 @@ impl Client {
         let pieces = spawn_blocking(cut).await??;
         let dropped = pieces.iter().flat_map(|piece| piece.dropped.clone()).collect();
         let owners = pieces.iter().flat_map(|piece| piece.owners.clone()).collect();
-        let (pieces, undated) = stream::iter(pieces).map(upload).buffered(PIECES_AT_ONCE).try_collect().await?;
-        Ok(Uploaded { pieces, undated, dropped, owners })
+        let pieces = stream::iter(pieces).map(upload).buffered(PIECES_AT_ONCE).try_collect().await?;
+        Ok(Uploaded { pieces, dropped, owners })
     }
 
-    /// Gives its digest without times too.
-    async fn pack(&self, piece: Piece) -> Result<(Option<String>, Archive)> {
+    async fn pack(&self, piece: Piece) -> Result<Archive> {
         let shelf = self.shelf.clone();
-        spawn_blocking(move || shelf.pack(&piece).map(|archive| (archive.undated_digest().ok(), archive))).await?
+        spawn_blocking(move || shelf.pack(&piece)).await?
     }
 
     async fn find(&self, digest: &str) -> Result<Option<Archive>> {

@@ -82,17 +82,6 @@ pub fn digest_of(mut archive: &File) -> io::Result<String> {
     archive.rewind().map(|()| digest)
 }
 
-/// A digest of an archive's entries without their times, which a fresh checkout changes.
-fn undated_digest_of(archive: File) -> io::Result<String> {
-    let (mut archive, mut hasher) =
-        (Reader::new(io::BufReader::with_capacity(BUFFER_BYTES, archive)), blake3::Hasher::new());
-    while let Some(Entry { kind, path, target, len, .. }) = archive.next_entry()? {
-        write!(hasher, "{:?}", (kind, path, target, len))?;
-        hasher.update_reader(&mut archive)?;
-    }
-    Ok(hasher.finalize().to_string())
-}
-
 pub fn body_of(archive: File) -> ByteStream {
     ReaderStream::with_capacity(tokio::fs::File::from_std(archive), BUFFER_BYTES).boxed()
 }

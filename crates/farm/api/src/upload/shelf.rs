@@ -3,7 +3,6 @@
 //! | path | contents |
 //! |---|---|
 //! | `archives/<digest>/archive.tar` | an upload |
-//! | `archives/<digest>/undated` | its digest without its files' times |
 //! | `archives/<digest>/unpacked/` | the same as a temporary farm's agents need it |
 //! | `archives/<digest>/whole` | a digest of the names, sizes and dates there, since a cleaner of caches may take some |
 //! | `fingerprints/<fingerprint>` | a link to the folder of the archive that a [`Piece`] gave |
@@ -12,7 +11,7 @@
 //! It is only a cache, and commands share it: whoever uses an archive has a shared lock on its folder. Nothing is
 //! flushed, so a file counts only while its date is the one that stands for this boot. Any write changes that too.
 
-use super::{Piece, content, digest_of, is_digest, undated_digest_of, unpack};
+use super::{Piece, content, digest_of, is_digest, unpack};
 use crate::Result;
 use lockstep_stamps::Seal;
 use std::{
@@ -54,17 +53,6 @@ enum Keeper {
 impl Archive {
     pub fn is_shelved(&self) -> bool {
         matches!(self.keeper, Keeper::Shelf { .. })
-    }
-
-    /// The same for two archives that differ only in their files' times and modes.
-    pub fn undated_digest(&self) -> io::Result<String> {
-        let note = self.is_shelved().then(|| self.path.with_file_name("undated"));
-        if let Some(known) = note.as_ref().and_then(|note| fs::read_to_string(note).ok()).filter(|it| is_digest(it)) {
-            return Ok(known);
-        }
-        let digest = undated_digest_of(File::open(&self.path)?)?;
-        let _ = note.map(|note| fs::write(note, &digest));
-        Ok(digest)
     }
 }
 

@@ -31,6 +31,9 @@ async fn list_failures(
 ) -> Reply<Json<Vec<FailureGroup>>> {
     let other = against.map(|id| BatchKey::of(&who, Need::READ, &id)).transpose()?;
     let mut groups = Failures::of(&leader).groups(&key, other.as_ref().map(|other| &*other.0)).await?;
-    groups.iter_mut().flat_map(|group| &mut group.first_batch).for_each(|key| *key = who.team().batch_id(key));
+    for FailureGroup { first_batch, resembles, .. } in &mut groups {
+        let keys = first_batch.iter_mut().chain(resembles.iter_mut().flat_map(|like| &mut like.batch));
+        keys.for_each(|key| *key = who.team().batch_id(key));
+    }
     Ok(Json(groups))
 }

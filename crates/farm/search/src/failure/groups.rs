@@ -2,7 +2,7 @@
 
 use super::Signature;
 use itertools::Itertools;
-use lockstep_api::{ClusterId, FailureGroup, FailureKind};
+use lockstep_api::{ClusterId, FailureGroup, FailureKind, Resemblance};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -34,23 +34,9 @@ impl Fingerprint {
         Self(self.0, 0)
     }
 
-    /// Whether a failure that is among `now` was among `earlier` too. An edit may have moved its line, but not from a line
-    /// that still fails. If more lines have come than gone, any of them may be new, so none counts as known.
-    pub fn is_in(self, earlier: &BTreeSet<Self>, now: &BTreeSet<Self>) -> bool {
-        self.find_in(earlier, now).is_some()
-    }
-
-    /// Which of them it was.
-    pub fn find_in(self, earlier: &BTreeSet<Self>, now: &BTreeSet<Self>) -> Option<Self> {
-        let only_in = |these: &BTreeSet<Self>, those: &BTreeSet<Self>| {
-            Vec::from_iter(
-                these.range(Self(self.0, 0)..=Self(self.0, u32::MAX)).filter(|it| !those.contains(it)).copied(),
-            )
-        };
-        earlier.get(&self).copied().or_else(|| {
-            let (gone, come) = (only_in(earlier, now), only_in(now, earlier));
-            come.iter().position(|it| *it == self).filter(|_| come.len() <= gone.len()).map(|nth| gone[nth])
-        })
+    /// Whether one of these differs from it at most in its line.
+    pub fn has_like_in(self, others: &BTreeSet<Self>) -> bool {
+        others.range(Self(self.0, 0)..=Self(self.0, u32::MAX)).next().is_some()
     }
 }
 
@@ -79,6 +65,7 @@ impl Groups {
                 episode: episode.to_owned(),
                 new: None,
                 first_batch: None,
+                resembles: None,
             };
             self.0.entry(fingerprint).or_insert_with(first).count += runs;
         }
@@ -105,62 +92,38 @@ impl Groups {
 
 /// Marks each group as new or not, by whether the others have it, unless that cannot be told.
 pub fn compare(groups: &mut [FailureGroup], others: &[FailureGroup]) {
-    let known = Comparison::of(groups).known_among(others);
+    let known = Comparison::of(groups).known_by(&others.iter().map(|it| Fingerprint::of(&it.failure)).collect());
     let are_known = !others.iter().any(|group| group.failure.is_unknown());
     for (group, is_known) in groups.iter_mut().zip(known) {
         group.new = Some(!is_known).filter(|_| (are_known || is_known) && !group.failure.is_unknown());
+        group.resembles = resemblance(&group.failure, others).filter(|_| !is_known);
     }
 }
 
-/// Two failures had the same programs if either of their hashes is the same.
-type Programs = [Option<u32>; 2];
-
-fn programs(group: &FailureGroup) -> Programs {
-    [group.failure.programs, group.failure.undated_programs]
+/// The first of some groups whose failure differs from this one at most in its line.
+pub fn resemblance(failure: &FailureKind, others: &[FailureGroup]) -> Option<Resemblance> {
+    let own = Fingerprint::of(failure).in_any_build();
+    let like = others.iter().find(|it| Fingerprint::of(&it.failure).in_any_build() == own)?;
+    Some(Resemblance { signature: like.signature.clone(), place: like.failure.place.clone()?, batch: None })
 }
 
-/// Some groups' fingerprints, with and without their suites, and their programs.
-pub struct Comparison([Vec<Fingerprint>; 2], Vec<Programs>);
+/// Some groups' fingerprints, with and without their suites.
+pub struct Comparison(Vec<[Fingerprint; 2]>);
 
 impl Comparison {
     pub fn of(groups: &[FailureGroup]) -> Self {
-        let bare = |it: &FailureGroup| Fingerprint::of(&FailureKind { suite: None, ..it.failure.clone() });
-        let whole = groups.iter().map(|it| Fingerprint::of(&it.failure)).collect();
-        Self([whole, groups.iter().map(bare).collect()], groups.iter().map(programs).collect())
+        let bare = |it: &FailureKind| Fingerprint::of(&FailureKind { suite: None, ..it.clone() });
+        Self(groups.iter().map(|it| [Fingerprint::of(&it.failure), bare(&it.failure)]).collect())
     }
 
-    /// For each group, whether it is among earlier ones. No line has moved if the programs are the same.
-    pub fn known_among(&self, earlier: &[FailureGroup]) -> Vec<bool> {
-        let programs = BTreeMap::from_iter(earlier.iter().map(|it| (Fingerprint::of(&it.failure), programs(it))));
-        let found = self.find_among(&programs.keys().copied().collect());
-        let holds = |(it, unless): (Fingerprint, Programs)| {
-            unless.iter().zip(programs[&it]).all(|(own, its)| own.is_none() || *own != its)
-        };
-        found.into_iter().map(|found| found.is_some_and(holds)).collect()
-    }
-
-    /// The same, if their fingerprints are enough to tell.
-    pub fn known_by(&self, earlier: &BTreeSet<Fingerprint>) -> Option<Vec<bool>> {
-        let found = self.find_among(earlier);
-        found
-            .iter()
-            .flatten()
-            .all(|(_, unless)| *unless == [None; 2])
-            .then(|| found.iter().map(Option::is_some).collect())
-    }
-
-    /// For each group, the earlier failure that it is, with its own programs if its line must have moved for that.
+    /// For each group, whether it is among earlier failures.
     ///
     /// One may lack its suite, as all did in earlier releases. It then stands for the group that is like it, if there is only one.
-    fn find_among(&self, earlier: &BTreeSet<Fingerprint>) -> Vec<Option<(Fingerprint, Programs)>> {
-        let ([whole, bare], [now, bare_now]) = (&self.0, self.0.each_ref().map(|all| all.iter().copied().collect()));
-        let counts = bare.iter().counts();
-        let find = |(whole, bare, programs): (&Fingerprint, &Fingerprint, &Programs)| {
-            let found = whole
-                .find_in(earlier, &now)
-                .or_else(|| bare.find_in(earlier, &bare_now).filter(|_| counts[bare] == 1))?;
-            Some((found, programs.map(|it| it.filter(|_| found.1 != whole.1))))
-        };
-        itertools::izip!(whole, bare, &self.1).map(find).collect()
+    pub fn known_by(&self, earlier: &BTreeSet<Fingerprint>) -> Vec<bool> {
+        let counts = self.0.iter().map(|[_, bare]| bare).counts();
+        self.0
+            .iter()
+            .map(|[whole, bare]| earlier.contains(whole) || counts[bare] == 1 && earlier.contains(bare))
+            .collect()
     }
 }

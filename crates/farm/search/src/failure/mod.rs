@@ -2,7 +2,7 @@
 
 mod groups;
 
-pub use groups::{Comparison, Fingerprint, Groups, compare};
+pub use groups::{Comparison, Fingerprint, Groups, compare, resemblance};
 
 use itertools::Itertools;
 use lockstep_api::FailureKind;
@@ -42,8 +42,6 @@ pub fn all(record: &Record) -> Vec<FailureKind> {
         suite,
         place,
         table: None,
-        programs: None,
-        undated_programs: None,
     };
     let other = |message: &String| FailureKind {
         member: None,
@@ -66,12 +64,9 @@ fn assertion_of_command(reason: &str) -> Option<String> {
 
 /// The same for a report, which also says why a run got no verdict, unless somebody stopped it.
 pub fn named(episode: Option<&Episode>, record: &Record) -> Vec<FailureKind> {
-    let in_episode = |it: FailureKind| match episode {
-        Some(episode) => with_programs(
-            episode,
-            FailureKind { table: it.member.as_ref().map(|member| episode.table_of(member).to_owned()), ..it },
-        ),
-        None => it,
+    let in_episode = |it: FailureKind| {
+        let table = episode.zip(it.member.as_ref()).map(|(episode, member)| episode.table_of(member).to_owned());
+        FailureKind { table, ..it }
     };
     match record.outcome {
         Some(outcome @ (Outcome::Incomplete | Outcome::ClusterFailed)) if record.cause() != Some(Cause::Cancelled) => {
@@ -80,18 +75,6 @@ pub fn named(episode: Option<&Episode>, record: &Record) -> Vec<FailureKind> {
         }
         _ => all(record).into_iter().map(in_episode).collect(),
     }
-}
-
-/// Notes [`FailureKind::programs`]. A member with no uploads runs the host's programs, of which nothing is known.
-pub(crate) fn with_programs(episode: &Episode, failure: FailureKind) -> FailureKind {
-    let member = episode.members.iter().find(|it| Some(&it.name) == failure.member.as_ref());
-    let Some(member) = member.filter(|it| failure.place.is_some() && (it.image.is_some() || !it.files.is_empty()))
-    else {
-        return failure;
-    };
-    let hash = |uploads| lockstep_record::signs::hash(json!([uploads, member.command]).to_string().bytes());
-    let programs = Some(hash(json!(Vec::from_iter(episode.members.iter().map(|it| (&it.image, &it.files))))));
-    FailureKind { programs, undated_programs: episode.contents.map(|contents| hash(json!(contents))), ..failure }
 }
 
 /// Failures with equal signatures have one cause, as far as their words show.

@@ -125,12 +125,19 @@ fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline) -> Flow 
         deadline.bound(|| turns.await_power_off(books, slot))?;
         let plan = books.world.plan.clone();
         let spec = &plan.episode.members[usize::from(books.world.members[slot].record.index)];
-        let mut results = Results::new(books.output.folder.join("results").join(&spec.name));
+        let folder = books.output.folder.join("results").join(&spec.name);
+        let mut results = Results::new(folder.clone());
         for path in &spec.results {
             books.log.flush()?;
             if let Err(why) = collect(books, turns, deadline, slot, path, &mut results)? {
                 books.world.members[slot].add_notice(now_ns, &format!("{path} was not collected in full: {why}"));
             }
+        }
+        if let [first, more @ ..] = &super::old_reports::remove(&folder, spec, &plan.episode)?[..] {
+            let more = if more.is_empty() { String::new() } else { format!(", like {} more", more.len()) };
+            let why = "it is a JUnit file that the member booted with";
+            books.world.members[slot]
+                .add_notice(now_ns, &format!("{} was not collected{more}: {why}", first.display()));
         }
         books.recorder.record_results(&books.world, slot, results.digest())?;
     }

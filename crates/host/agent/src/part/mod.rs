@@ -20,6 +20,7 @@ mod extracts;
 mod fork;
 mod handle;
 mod moving;
+mod old_reports;
 mod peering;
 mod run;
 mod seating;

@@ -9,10 +9,14 @@ use crate::farm::{
 };
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lockstep_api::{ErrorKind, FailureGroup, Outcome, Result, Team};
+use lockstep_api::{ErrorKind, FailureGroup, Outcome, Resemblance, Result, Team};
 use lockstep_page::episodes::{Query, Row};
 use lockstep_search::failure::{self, Comparison, Fingerprint, Groups};
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 use tokio::sync::OwnedMutexGuard;
 
 const CHUNKS_AT_ONCE: usize = 32;
@@ -69,31 +73,52 @@ impl<'a> Failures<'a> {
             farm.batches.iter().filter_map(had_failures).collect_vec()
         };
         let (comparison, mut are_known) = (Comparison::of(groups), true);
+        let own = Vec::from_iter(groups.iter().map(|group| Fingerprint::of(&group.failure)));
         let mut open = Vec::from_iter(groups.iter_mut().zip(0..).filter(|(it, _)| !it.failure.is_unknown()));
+        let mut resembled = BTreeMap::new();
         for (_, other, stored, kept_no_causes) in earlier.into_iter().sorted_by_key(|(at_ns, ..)| *at_ns) {
             are_known &= !kept_no_causes;
             if open.is_empty() || kept_no_causes {
                 continue;
             }
-            let known = match stored.and_then(|stored| comparison.known_by(&stored)) {
-                Some(known) => known,
-                None => match self.own_groups(&other).await {
-                    Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => continue,
-                    its => comparison.known_among(&its.inspect(|its| self.renew_fingerprints(&other, its))?),
+            let prints = match stored {
+                Some(stored) => stored,
+                None => match self.earlier_groups(&other).await? {
+                    Some(its) => self.renew_fingerprints(&other, &its),
+                    None => continue,
                 },
             };
+            let (known, alike) =
+                (comparison.known_by(&prints), open.iter().filter(|(_, nth)| own[*nth].has_like_in(&prints)));
+            resembled.extend(alike.map(|(_, nth)| (*nth, other.clone())));
             for (group, _) in open.extract_if(.., |(_, nth)| known[*nth]) {
                 (group.new, group.first_batch) = (Some(false), Some(other.clone()));
             }
         }
-        for (group, _) in open.into_iter().filter(|_| are_known) {
+        for (group, _) in open.iter_mut().filter(|_| are_known) {
             (group.new, group.first_batch) = (Some(true), Some(id.to_owned()));
+        }
+        let alike = open.into_iter().filter_map(|(group, nth)| Some((resembled.remove(&nth)?, group)));
+        for (other, groups) in alike.into_group_map() {
+            let its = self.earlier_groups(&other).await?.unwrap_or_default();
+            for group in groups {
+                let like = failure::resemblance(&group.failure, &its);
+                group.resembles = like.map(|like| Resemblance { batch: Some(other.clone()), ..like });
+            }
         }
         Ok(())
     }
 
-    /// A batch that has ended remembers those of its groups, so that it need not be read for each question.
-    fn renew_fingerprints(self, id: &str, groups: &[FailureGroup]) {
+    /// Unless that batch has gone meanwhile, or cannot be read.
+    async fn earlier_groups(self, id: &str) -> Result<Option<Vec<FailureGroup>>> {
+        match self.own_groups(id).await {
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(None),
+            groups => groups.map(Some),
+        }
+    }
+
+    /// Gives those of its groups. A batch that has ended remembers them, so that it need not be read for each question.
+    fn renew_fingerprints(self, id: &str, groups: &[FailureGroup]) -> Arc<BTreeSet<Fingerprint>> {
         let all = BTreeSet::from_iter(groups.iter().map(|group| Fingerprint::of(&group.failure)));
         if let Some(Batch { record, .. }) =
             self.leader.farm().batches.get_mut(id).filter(|it| it.record.ended_at_s.is_some())
@@ -101,6 +126,7 @@ impl<'a> Failures<'a> {
             record.fingerprints = Arc::new(all.iter().copied().take(MAX_FINGERPRINTS).collect());
             record.fingerprint_rule = Fingerprint::RULE;
         }
+        Arc::new(all)
     }
 
     /// Of all verdicts that had been kept when this was called.
