@@ -148,31 +148,38 @@ fn a_files_new_time_moves_no_line() {
         let (line, out) = (format!("line={line}"), format!("{night}.out"));
         farm.lockstep(&["run", "e.toml", "--batch", night, "--set", &line, "-o", &out]).exits(1);
     }
-    for (night, is_new) in [("tue", true), ("wed", false)] {
+    for night in ["tue", "wed"] {
         for args in [&[night][..], &[night, "--against", "mon"], &[&format!("{night}.out"), "--against", "mon.out"]] {
-            assert_eq!(column(&farm, args, "new"), json!([is_new]), "{args:?}");
+            assert_eq!(column(&farm, args, "new"), json!([true]), "{args:?}");
+            let place = if args == ["wed"] { "a.rs:90" } else { "a.rs:3" };
+            assert_eq!(column(&farm, args, "resembles")[0]["place"], place, "{args:?}");
         }
     }
 }
 
 #[test]
-fn a_line_has_moved_only_if_the_programs_have_changed() {
+fn a_failure_at_another_line_is_new_once_and_names_the_one_that_it_resembles() {
     let farm = Farm::up(1);
     let episode = "vars = { line = 0 }\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '/m']\n\
                    files = { '/m' = 'm' }\nenv = { LINE = '{line}' }";
-    for (night, line, edit) in [("mon", 3, Some("")), ("tue", 9, None), ("wed", 4, Some("# edited"))] {
+    for (night, line, edit) in [("mon", 3, Some("")), ("tue", 9, None), ("wed", 4, Some("# edited")), ("thu", 4, None)]
+    {
         if let Some(edit) = edit {
             farm.write("m", format!("{edit}\necho \"thread 'main' panicked at a.rs:$LINE:5:\"; echo lost; exit 1"));
         }
         let flags =
             ["run", "e.toml", "--batch", night, "--set", &format!("line={line}"), "-o", &format!("{night}.out")];
-        farm.write("e.toml", episode).lockstep(&flags).exits(1);
+        let said = farm.write("e.toml", episode).lockstep(&flags).exits(1).stdout;
+        assert_eq!(said.contains("(a.rs:4); resembles the one at a.rs:9 in tue"), night == "wed", "{said}");
     }
-    for (night, is_new) in [("tue", true), ("wed", false)] {
+    for night in ["tue", "wed"] {
         for args in [&[night][..], &[night, "--against", "mon"], &[night, "--against", "mon.out"]] {
-            assert_eq!(column(&farm, args, "new"), json!([is_new]), "{args:?}");
+            assert_eq!(column(&farm, args, "new"), json!([true]), "{args:?}");
+            let place = if args == ["wed"] { "a.rs:9" } else { "a.rs:3" };
+            assert_eq!(column(&farm, args, "resembles")[0]["place"], place, "{args:?}");
         }
     }
+    assert_eq!(["new", "resembles"].map(|key| column(&farm, &["thu"], key)), [json!([false]), json!([null])]);
 }
 
 #[test]

@@ -212,8 +212,8 @@ mod tests {
         named(Some(&Episode::new("e", vec![Member::new("m", ["true"])])), &record)
     }
 
-    #[test]
-    fn a_moved_line_is_not_new_unless_the_old_one_still_fails() {
+    /// For each of some lines, whether its failure is new beside earlier ones, and the place that it resembles.
+    fn compared(earlier: &[u64], now: &[u64]) -> Vec<(bool, Option<String>)> {
         let groups = |lines: &[u64]| {
             let mut groups = Groups::default();
             for line in lines {
@@ -221,18 +221,22 @@ mod tests {
             }
             groups.list(100)
         };
-        for (lines, new) in [(&[4][..], &[false][..]), (&[4, 3], &[true, false])] {
-            let mut now = groups(lines);
-            compare(&mut now, &groups(&[3]));
-            assert!(now.iter().map(|group| group.new.unwrap()).eq(new.iter().copied()));
-        }
+        let mut now = groups(now);
+        compare(&mut now, &groups(earlier));
+        now.into_iter().map(|group| (group.new.unwrap(), group.resembles.map(|like| like.place))).collect()
+    }
+
+    #[test]
+    fn a_moved_line_is_new_and_names_the_old_one_whether_or_not_that_still_fails() {
+        let moved = (true, Some("a.rs:3".to_owned()));
+        assert_eq!(compared(&[3], &[4]), std::slice::from_ref(&moved));
+        assert_eq!(compared(&[3], &[4, 3]), [moved, (false, None)]);
+        assert_eq!(compared(&[], &[4]), [(true, None)]);
     }
 
     #[test]
     fn one_line_that_has_gone_does_not_stand_for_two() {
-        let at = |line| Fingerprint::of(&failures(&format!("thread 'main' panicked at a.rs:{line}:5:\nlost"))[0]);
-        let (earlier, now) = (BTreeSet::from([at(5)]), BTreeSet::from([at(6), at(9)]));
-        assert!(!at(9).is_in(&earlier, &now));
+        assert!(compared(&[5], &[6, 9]).iter().map(|(is_new, _)| *is_new).eq([true; 2]));
     }
 
     #[test]
