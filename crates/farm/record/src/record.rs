@@ -60,6 +60,9 @@ pub struct Record {
     /// When set-up was complete, in an episode that waits for that.
     #[serde(default)]
     pub setup_ns: Option<u64>,
+    /// When each of its first quiet spells began and was to end. Planned faults are left out in those.
+    #[serde(default)]
+    pub quiet_ns: Vec<[u64; 2]>,
     /// The date at cluster time zero, from the Unix epoch.
     pub epoch_ns: u64,
     /// The one that it booted with, or from the fork on its own, if it grew from another episode's trunk.
@@ -384,6 +387,7 @@ impl Record {
         // A part that could not boot knows neither.
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
         self.setup_ns = self.setup_ns.or(other.setup_ns);
+        self.quiet_ns = std::mem::take(&mut self.quiet_ns).max(other.quiet_ns);
         self.differed |= other.differed;
         self.first_failure = self.first_failure.into_iter().chain(other.first_failure).min();
         self.last_crash = self.last_crash.max(other.last_crash);

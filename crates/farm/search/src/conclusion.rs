@@ -5,7 +5,8 @@ use lockstep_api::{
     BatchConclusion, BatchResult::*, BatchState, Conclusion, Goal, Retried, SearchStatus, text::counted,
 };
 
-/// A search passes only if it really looked, and every branch that began was checked to its end.
+/// A search passes only if it really looked, and every branch that began was checked to its end. It fails only by a
+/// finding, since more branches might have tested what these did not.
 pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
     let (found, is_search) = (!status.findings.is_empty(), matches!(status.goal, Goal::All | Goal::First));
     let (hidden, judged) =
@@ -29,11 +30,11 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
             "{} ended with a muted failure, which could hide another; a run goes on only past an assertion",
             counted(status.ended_by_muted(), "branch")
         )),
-        _ if status.branches == 0 => Incomplete.because("no branch ended in time; give it longer with --for"),
-        _ if status.branches == status.branches_without_faults && !status.coverage.faults.is_empty() => {
-            Incomplete.because("every branch ended before its first fault, or its faults did nothing; lower `fork_at` or the sweep's `gap`, \
-                 or check its `processes`")
-        }
-        _ => status.drawn_faults.flaw().or(status.untested.clone()).map_or(Passed.into(), |flaw| Incomplete.because(flaw)),
+        _ if status.branches == 0 => unsure(&"no branch ended in time; give it longer with --for"),
+        _ if status.branches == status.branches_without_faults && !status.coverage.faults.is_empty() => unsure(
+            &"every branch ended before its first fault, or its faults did nothing; lower `fork_at` or the sweep's `gap`, \
+                 or check its `processes`",
+        ),
+        _ => status.drawn_faults.flaw().or(status.untested.clone()).map_or(Passed.into(), |flaw| unsure(&flaw)),
     }
 }

@@ -10,13 +10,14 @@ use lockstep_record::Record;
 
 /// What came before set-up was complete then reads as time 0.
 pub fn counted_from(setup_ns: u64, mut record: Record) -> Record {
-    let Record { clock_ns, events, assertions, members, unmet_needs, .. } = &mut record;
+    let Record { clock_ns, events, assertions, members, unmet_needs, quiet_ns, .. } = &mut record;
     let of_members = members.iter_mut().flat_map(|member| {
         let lines = member.signs.iter_mut().flat_map(|signs| &mut signs.lines).map(|line| &mut line.at_ns);
         let notices = member.notices.iter_mut().map(|notice| &mut notice.at_ns);
         lines.chain(notices).chain(member.idle_faults.iter_mut().map(|fault| &mut fault.at_ns))
     });
     let of_members = of_members.chain(unmet_needs.iter_mut().flatten().map(|need| &mut need.at_ns));
+    let of_members = of_members.chain(quiet_ns.iter_mut().flatten());
     let of_assertions =
         assertions.iter_mut().flat_map(|it| it.first_reached_ns.iter_mut().chain(&mut it.first_true_ns));
     for at_ns in

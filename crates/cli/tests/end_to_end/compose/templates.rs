@@ -137,3 +137,43 @@ fn a_command_that_fails_is_one_failure() {
     scratch.with_images(&["run", "c.yaml"]).exits(1);
     assert_eq!(scratch.report("c")["failures"].as_array().unwrap().len(), 1);
 }
+
+#[test]
+fn a_quiet_spell_puts_dates_right() {
+    let script = "at() { echo $(($(date +%s) - began)); }; began=$(date +%s); sleep 3; at; $ANTITHESIS_STOP_FAULTS 5; sleep 1; at; sleep 20; at";
+    let scratch = with_commands(&[("t/singleton_driver_x", script)]);
+    let episode = |faults: &str| {
+        scratch.write(
+            "e.toml",
+            format!("compose = 'c.yaml'\ncomputing = 'free'\ndate = '2027-01-01T00:00:00Z'\nfault = [{faults}]"),
+        )
+    };
+    let clock = |at: u32, keys: &str| format!("{{at = '{at}s', clock = {{member = 'client', {keys}}}}}");
+    for (faults, ahead) in [
+        (clock(1, "ahead = '1h'"), 3600),
+        (clock(1, "drift = 9"), 18),
+        (clock(1, "behind = '1m'") + "," + &clock(15, "ahead = '1m'"), -60),
+    ] {
+        episode(&faults).passes_anywhere("e.toml");
+        let said = scratch.read("out/e/client.stdout");
+        let seconds = Vec::from_iter(said.lines().filter_map(|line| line.rsplit(' ').next()?.parse::<i64>().ok()));
+        assert!(seconds.ends_with(&[3 + ahead, 4, 24]), "{faults}: {said}");
+    }
+    episode("{at = '1s', kill = 'db'}, {at = '2s', clock = {member = 'db', ahead = '1h'}}")
+        .with_images(&["run", "e.toml"])
+        .exits(1);
+    assert!(scratch.report("e")["reason"].to_string().contains("took it back while the member was off"));
+}
+
+#[test]
+fn a_record_has_the_quiet_spells_for_a_search_to_go_by() {
+    let scratch = with_commands(&[
+        ("t/first_x", "sleep 2"),
+        ("t/singleton_driver_x", "sleep 2; $ANTITHESIS_STOP_FAULTS 10; sleep 30"),
+    ]);
+    scratch.with_images(&[&["run", "c.yaml", "--duration", "20s"], crate::support::TWO_HOSTS].concat()).ok();
+    let file: serde_json::Value = scratch.read("out/c/record.json").parse().unwrap();
+    let spells_ns: Vec<[u64; 2]> = serde_json::from_value(file["record"]["quiet_ns"].clone()).unwrap();
+    let seconds = Vec::from_iter(spells_ns.iter().flatten().map(|at_ns| at_ns / 1_000_000_000));
+    assert!(seconds.starts_with(&[3, 5, 7, 17]), "{seconds:?}");
+}

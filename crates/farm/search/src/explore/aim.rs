@@ -4,6 +4,7 @@ use super::{
     BRANCH_STEM, BRANCHES_PER_JOB,
     moments::{Key, Moment},
     pick,
+    spells::Spells,
 };
 use crate::{
     run::{Job, Plan, Run},
@@ -114,6 +115,7 @@ impl Rules {
 pub struct Aim<'a> {
     pub rules: &'a Rules,
     pub run: &'a Run,
+    pub spells: &'a Spells,
     /// How many of its faults the branches keep.
     pub faults: usize,
     /// With their weights: the signs that it showed after just those faults, and all its events.
@@ -161,7 +163,7 @@ impl Aim<'_> {
 
     /// The moment of a sign, or a later one: a new state may be weak at a line that is not new, or at no line at all.
     fn target(&self, sign: Moment, random: &mut Rand64) -> Moment {
-        let from_ns = sign.at_ns.max(self.rules.start_ns());
+        let from_ns = self.spells.open_ns(sign.at_ns.max(self.rules.start_ns()));
         let dropped_ns = self.run.plan.spans.get(self.faults).map_or(u64::MAX, |span| span.start.at_ns);
         let until_ns = self.rules.until_ns.min(self.run.end_ns).max(from_ns);
         let chance = random.rand_float();
@@ -172,10 +174,12 @@ impl Aim<'_> {
         // Sooner is better, since the state may not last.
         let later = (1..).zip(later).map(|(nth, (weight, later))| (weight / f64::from(nth).sqrt(), *later));
         let later = if chance < 0.85 { pick(random, later) } else { None };
-        later.unwrap_or_else(|| Moment {
-            at_ns: from_ns + skewed(random, [0, until_ns - from_ns]),
-            quiet_ns: 0,
-            ..sign
+        later.unwrap_or_else(|| {
+            let at_ns = self.spells.open_ns(from_ns + skewed(random, [0, until_ns - from_ns]));
+            // A spell may last to the end of the faults' time.
+            let before_spell = || from_ns + skewed(random, [0, self.spells.closed_ns(from_ns).min(until_ns) - from_ns]);
+            let at_ns = Some(at_ns).filter(|at_ns| *at_ns <= until_ns).unwrap_or_else(before_spell);
+            Moment { at_ns, quiet_ns: 0, ..sign }
         })
     }
 
@@ -189,7 +193,7 @@ impl Aim<'_> {
             ..0.6 if target.quiet_ns > 0 => skewed(random, [0, target.quiet_ns]),
             _ => of_any_size(random, DELAY_NS),
         };
-        let wanted_ns = (target.at_ns + delay_ns + 1).max(from_ns).next_multiple_of(STEP_NS);
+        let wanted_ns = target.at_ns.checked_add(delay_ns + 1)?.max(from_ns).checked_next_multiple_of(STEP_NS)?;
 
         // Faults that are in the way end early, as far as the rules let them.
         let (mut spans, gap_ns) = (self.run.plan.spans[..self.faults].to_vec(), sweep.gap_ns()[0]);
@@ -201,7 +205,8 @@ impl Aim<'_> {
             }
         }
         let at_ns = wanted_ns.max(sweep.room_from_ns(&spans, &action).max(rules.start_ns()) + gap_ns);
-        let left_ns = rules.until_ns.checked_sub(at_ns).filter(|_| at_ns < self.run.end_ns)?;
+        let left_ns =
+            rules.until_ns.checked_sub(at_ns).filter(|_| at_ns < self.run.end_ns && self.spells.is_open(at_ns))?;
         let end = match (action.undoing(base.latency_ns), sweep.lasting_ns) {
             (None, _) => None,
             (Some(_), [least_ns, _]) if least_ns > left_ns => return None,

@@ -7,6 +7,7 @@
 mod aim;
 mod edges;
 mod moments;
+mod spells;
 
 use crate::{
     run::{Job, Plan, Run},
@@ -21,6 +22,7 @@ use lockstep_record::Record;
 use moments::{Key, Kind, Moment, Shown, TASK_NS};
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
+use spells::Spells;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 /// A job pays once to reach its state, and shares that among its branches.
@@ -103,6 +105,8 @@ struct State {
     /// Its programs drew numbers, or its test commands were drawn.
     #[serde(default)]
     draws: bool,
+    #[serde(default)]
+    spells: Spells,
 }
 
 /// The sweeps that a search goes by: the episode's, or else one with every default that its members allow.
@@ -224,10 +228,17 @@ impl Explorer {
         let signs =
             owned.iter().filter(|sign| sign.cost.faults_before == faults).map(|sign| (sign.weight(), sign.moment));
         // Lines that few runs print, and that few faults were aimed at, are the more promising moments.
-        let later = state.moments.iter().filter_map(|moment| {
+        let later = state.moments.iter().filter(|moment| state.spells.is_open(moment.at_ns)).filter_map(|moment| {
             Some((self.signs.get(&moment.key)?.weight().sqrt() * state.promise(moment, faults), *moment))
         });
-        let aim = Aim { rules, run: &state.run, faults, signs: signs.collect(), later: later.collect() };
+        let aim = Aim {
+            rules,
+            run: &state.run,
+            spells: &state.spells,
+            faults,
+            signs: signs.collect(),
+            later: later.collect(),
+        };
         let (sweep, first) = (state.sweep, first.moment);
         let (aimed, mut tried) = aim.job(base, number, first, random);
         // A sign that leaves no room for a fault must still lose its place.
@@ -273,10 +284,10 @@ impl Explorer {
         shown.moments.extend(self.edges.hear(record, run.setup_ns.unwrap_or(0), |key| self.signs.contains_key(&key)));
         shown.moments.sort_by_key(|(_, moment)| moment.at_ns);
         let forgot = self.forget_counters(&shown.counters);
-        let (mut seen, mut first_ns) = (HashSet::new(), None);
+        let (mut seen, mut first_ns, spells) = (HashSet::new(), None, Spells(record.quiet_ns.clone()));
         for &(kind, moment) in &shown.moments {
             let is_counter = matches!(kind, Kind::Number { place } if self.counters.contains(&place));
-            if !is_counter && seen.insert(moment.key) && self.claim(sweep, &run, kind, moment) {
+            if !is_counter && seen.insert(moment.key) && self.claim(sweep, &run, &spells, kind, moment) {
                 first_ns.get_or_insert(moment.at_ns);
             }
         }
@@ -293,6 +304,7 @@ impl Explorer {
                     losses: 0,
                     calmed: BTreeSet::new(),
                     draws: record.members.iter().any(|member| member.draws),
+                    spells,
                 },
             );
         }
@@ -303,9 +315,12 @@ impl Explorer {
     }
 
     /// Counts a sign that a run showed, and says whether it is now that run's.
-    fn claim(&mut self, sweep: usize, run: &Run, kind: Kind, moment: Moment) -> bool {
+    fn claim(&mut self, sweep: usize, run: &Run, spells: &Spells, kind: Kind, moment: Moment) -> bool {
         let faults_before = run.faults_by(moment.at_ns);
-        let dead_end = !self.rules[sweep].has_room(faults_before, moment.at_ns);
+        let rules = &self.rules[sweep];
+        // A spell is no hindrance to a sweep that only varies chance.
+        let open_ns = if rules.sweep.actions.is_empty() { moment.at_ns } else { spells.open_ns(moment.at_ns) };
+        let dead_end = !rules.has_room(faults_before, open_ns);
         let cost = Cost { dead_end, faults_before, disturbed: run.faults_that_happened() > faults_before };
         // Shapes of line must find room after the lesser signs have filled theirs.
         let room = if kind == Kind::Event { MAX_SIGNS } else { MAX_SIGNS / 2 };

@@ -8,6 +8,7 @@ mod ladder;
 mod origins;
 mod planted;
 mod retries;
+mod spells;
 mod twins;
 
 use ladder::{Ladder, Log, MILLISECOND, SECOND, episode};

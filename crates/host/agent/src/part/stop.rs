@@ -79,7 +79,7 @@ impl Stop<'_> {
     /// A member that a quiet spell has started again may be the one that a test command waits for.
     fn tend_services(&mut self) -> Flow {
         self.books.world.tend_services(self.at_ns);
-        for action in self.books.world.take_undoings() {
+        for action in self.books.world.take_undoings(self.at_ns) {
             self.apply(&Fault { optional: true, ..Fault::new(self.at_ns, action) }, FaultSource::Guest)?;
         }
         self.books.world.tend_services(self.at_ns);

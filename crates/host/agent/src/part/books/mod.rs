@@ -189,6 +189,7 @@ impl Books {
         let mut record = Record {
             assertions: self.world.assertions.clone(),
             setup_ns: self.world.setup_ns(),
+            quiet_ns: self.world.quiet_spells_ns().to_vec(),
             last_crash: self.world.last_crash(),
             cut_ports: self.world.switch.cut_ports.clone(),
             events: self.world.events.clone(),

@@ -50,6 +50,7 @@ impl World {
         };
         let holder = member.filter(|_| action.stops_or_starts()).and_then(|member| self.life(member).holder(action));
         self.note_fault(action, at_ns);
+        self.note_date(action, (at_ns, by));
         if self.plan.part == 0 {
             let text = action.to_line(&self.plan.names);
             self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });
@@ -308,7 +309,7 @@ impl World {
     }
 }
 
-fn step_and_drift(clock: &Clock) -> (i64, Option<i64>) {
+pub(super) fn step_and_drift(clock: &Clock) -> (i64, Option<i64>) {
     let drift = clock.drift.map(|drift| (drift * (1_u64 << DRIFT_SHIFT) as f64).round() as i64);
     (clock.ahead_ns as i64 - clock.behind_ns as i64, drift)
 }

@@ -14,7 +14,7 @@ impl World {
         let latency_ns = self.plan.episode.latency_ns;
         if fault.by_caller {
             return false;
-        } else if self.undoes_only_void(fault) {
+        } else if self.undoes_only_void(fault) || self.takes_back_void_step(fault) {
             return true;
         }
         let stopped = action.member().filter(|_| action.stops_or_starts()).map(|member| self.life(member));

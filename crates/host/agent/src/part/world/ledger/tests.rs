@@ -169,7 +169,7 @@ impl Cluster {
                 }
             }
             self.world.tend_services(now_ns);
-            for action in self.world.take_undoings() {
+            for action in self.world.take_undoings(now_ns) {
                 self.apply(&Fault { optional: true, ..Fault::new(now_ns, action) }, FaultSource::Guest);
             }
             self.world.tend_services(now_ns);

@@ -4,6 +4,7 @@
 
 mod boot;
 mod crash_loop;
+mod dates;
 mod links;
 mod names;
 mod quiet;
@@ -33,6 +34,7 @@ pub struct Services {
     setup: setup::Setup,
     tests: templates::Tests,
     quiet: quiet::Quiet,
+    dates: dates::Dates,
     /// When a fault last began or ended.
     last_fault_ns: u64,
     /// Every command had ended before the `duration` was over.

@@ -8,6 +8,9 @@ use lockstep_device::NEVER;
 use lockstep_episode::{Action, Fault, Signal};
 use serde::{Deserialize, Serialize};
 
+const MOST_SPELLS: usize = 1000;
+pub const UNDONE_FOR_FIRST: &str = "it was undone for the `first_` command, before any driver ran";
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Quiet {
     until_ns: u64,
@@ -15,6 +18,8 @@ pub struct Quiet {
     pub is_new: bool,
     /// The members that had been signalled as it began, and had not ended.
     ending: Vec<u16>,
+    /// As in [`lockstep_record::Record::quiet_ns`].
+    spells_ns: Vec<[u64; 2]>,
 }
 
 impl Quiet {
@@ -28,6 +33,14 @@ impl Quiet {
         }
     }
 
+    pub fn note_spell(&mut self, from_ns: u64, until_ns: u64) {
+        let has_room = self.spells_ns.len() < MOST_SPELLS;
+        match self.spells_ns.last_mut() {
+            Some([_, last_ns]) if from_ns <= *last_ns => *last_ns = until_ns.max(*last_ns),
+            _ => self.spells_ns.extend((has_room && from_ns < until_ns).then_some([from_ns, until_ns])),
+        }
+    }
+
     /// The end that a later signal brings is not a spell's to undo.
     pub fn note_fault(&mut self, action: &Action) {
         if matches!(action, Action::Signal(it) if it.signal != Signal::CONT) {
@@ -37,6 +50,10 @@ impl Quiet {
 }
 
 impl World {
+    pub fn quiet_spells_ns(&self) -> &[[u64; 2]] {
+        &self.services.quiet.spells_ns
+    }
+
     /// The members that a signal has ended, and that only a quiet spell or another fault would start again.
     pub(super) fn ended_by_signals(&self) -> impl Iterator<Item = u16> {
         let all = (0..).zip(self.lives.iter().zip(&self.plan.episode.members));
@@ -45,7 +62,7 @@ impl World {
     }
 
     /// What the caller must apply, if a quiet spell has just begun, or an earlier signal has taken effect in one.
-    pub fn take_undoings(&mut self) -> Vec<Action> {
+    pub fn take_undoings(&mut self, now_ns: u64) -> Vec<Action> {
         if !std::mem::take(&mut self.services.quiet.is_new) {
             let mut ending = std::mem::take(&mut self.services.quiet.ending);
             let ended = ending.extract_if(.., |member| self.ended_by_signals().any(|ended| ended == *member));
@@ -53,13 +70,13 @@ impl World {
             self.services.quiet.ending = ending;
             return undoings;
         }
+        self.services.quiet.note_spell(now_ns, self.services.quiet.until_ns);
         let ending = (0..).zip(&self.lives).filter(|(_, life)| life.is_running() && life.signaller() != Author::Itself);
         self.services.quiet.ending = ending.map(|(member, _)| member).collect();
-        let (plan, lasting) = (self.plan.clone(), self.faults_in_force());
-        let mut undoings = Vec::new();
-        for (fault, origin) in Vec::from_iter(lasting.map(|(fault, origin)| (fault.clone(), origin))) {
+        let (plan, mut undoings) = (self.plan.clone(), self.steps_back(now_ns));
+        for (fault, origin) in Vec::from_iter(self.faults_in_force().map(|(fault, origin)| (fault.clone(), origin))) {
             if self.services.tests.forbid_faults() {
-                self.note_undone_early(&fault, origin, "it was undone for the `first_` command, before any driver ran");
+                self.note_undone_early(&fault, origin, UNDONE_FOR_FIRST);
             }
             undoings.extend(fault.undoing(plan.episode.latency_ns));
             self.void.extend((!origin.1.asks()).then_some((fault, origin.1 == Author::Draw)));

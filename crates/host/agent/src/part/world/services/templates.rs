@@ -419,6 +419,7 @@ impl World {
     }
 
     fn begin_driving(&mut self, until_ns: u64, now_ns: u64) {
+        self.services.quiet.note_spell(self.setup_ns().unwrap_or(now_ns), now_ns);
         let (dice, tests) = (&mut self.dice(now_ns), &mut self.services.tests);
         tests.pace_ns = PACE_NS[0] << dice.random_range(0..=(PACE_NS[1] / PACE_NS[0]).ilog2());
         (tests.width, tests.queued) = (dice.random_range(1..=MAX_WIDTH), tests.choose(DRIVERS, dice));
