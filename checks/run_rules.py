@@ -205,7 +205,7 @@ def clean_search_is_checked(search: Search) -> Iterator[str]:
     if status["findings"]:
         codes = {1}
     elif status["branches"] == status["branches_without_faults"]:
-        codes = {1, 3}
+        codes = {3}
     if search["code"] not in codes:
         yield f"it exited with {search['code']}, with {len(status['findings'])} findings and the branches {outcomes}"
 

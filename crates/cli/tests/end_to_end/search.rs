@@ -99,7 +99,7 @@ fn a_detached_search_of_a_mended_program_finds_nothing_and_names_what_it_missed(
 fn a_search_in_which_no_fault_happens_is_no_pass() {
     let scratch = Scratch::new();
     scratch.write("episode.toml", format!("fork_at = '10m'\n{TWO_STEPS}"));
-    scratch.lockstep(&["search", "episode.toml", "--for", "1s", "--jobs", "2"]).exits(1);
+    scratch.lockstep(&["search", "episode.toml", "--for", "1s", "--jobs", "2"]).exits(3);
     assert!(!scratch.path("out/episode.failure-1").exists());
 }
 
@@ -347,5 +347,5 @@ fn a_search_draws_signals_and_ports_and_shrinks_to_the_two_that_matter() {
         episode.replace(r#", "port"]"#, "]").replace("ports =", "# ").replace(r#"["helper"]"#, "['helpr']"),
     );
     let misspelt = scratch.lockstep(&["search", "e.toml", "--for", "3s", "--jobs", "2"]);
-    assert!(misspelt.exits(1).stdout.contains("signal: 0 of client, 0 of server"));
+    assert!(misspelt.exits(3).stdout.contains("signal: 0 of client, 0 of server"));
 }
