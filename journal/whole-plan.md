@@ -24,7 +24,7 @@ Those guesses ran by turns, and other failures in them were dropped. Seven scrip
 ## Evidence
 
 `files.rs` in the simulated search draws 150 files with trunks, up to 40 branches, sweeps and shrinks, and takes a run of the file as its judge.
-FIGURES
+140 of them have a failed branch. With the rule of 0ff946fc, 10 got `fixed` while the file or the whole plan failed, and a sound twin got `still_fails` in 38 and `no_verdict` in 9. Now none does.
 
 A wrong guess: a drawn fault is not marked optional, so the whole plan at first demanded that every drawn fault act. A sweep's branch may miss one, and the script with an idle disk fault caught it.
 
