@@ -159,6 +159,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [One reader for every archive](one-archive-reader.md)
 - [What one caller may hold](one-caller-against-all.md)
 - [Leads about the store that were run, or left](leads-of-the-store.md)
+- [Hosts that live, and are wrong, slow or stuck](sick-hosts.md)
 - [Knocking at an agent's address](knocking.md)
 - [Stalled callers on every route](stalled-callers-on-every-route.md)
 

@@ -67,6 +67,7 @@ impl Mock {
     fn new(fleet: Arc<Fleet>, client: Client, machine: u64) -> Self {
         let agent = Agent {
             ephemeral: false,
+            build: String::new(),
             name: format!("mock{machine:04}"),
             incarnation: 1,
             address: ([127, 0, 0, 1], 1).into(),
@@ -95,7 +96,7 @@ impl Mock {
         let mut socket = timeout(SILENCE, self.client.socket(&["link", &version], &[])).await.ok()?.ok()?;
         let parts = Vec::from_iter(self.parts.clone());
         let mut news = vec![ToController::Hello {
-            agent: self.agent.clone(),
+            agent: self.agent.clone().into(),
             load: self.load(true),
             parts,
             moved: <_>::default(),
@@ -142,7 +143,7 @@ impl Mock {
                 .filter(|(id, _)| is_heartbeat || self.early_reports.contains_key(id))
                 .map(|(id, _)| (*id, part))
                 .collect(),
-            trunks: Vec::new(),
+            ..Load::default()
         }
     }
 

@@ -43,7 +43,7 @@ pub enum Command {
     /// Move a host's clusters to other hosts, and give it nothing new
     Drain {
         host: String,
-        /// Give it work again
+        /// Give it work again, also if the farm has closed it
         #[arg(long, conflicts_with_all = ["wait", "deadline"])]
         undo: bool,
         /// Return once it is empty. The exit code is 3 if a cluster failed at the deadline
@@ -106,7 +106,9 @@ async fn await_empty(client: &Client, mut host: Host, printer: Printer) -> Resul
             printer.waiting(format_args!("{why}"));
         }
         match now.state {
-            HostState::Up => return Err(ErrorKind::Conflict.because("another order has undone the drain").into()),
+            HostState::Up | HostState::Closed => {
+                return Err(ErrorKind::Conflict.because("another order has undone the drain").into());
+            }
             HostState::Lost if now.clusters > 0 => {
                 let Host { name, clusters, .. } = now;
                 let why =
@@ -145,11 +147,12 @@ fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
 }
 
 fn print_hosts(printer: Printer, hosts: &[Host]) -> Result<()> {
-    printer.rows(hosts, "NAME\tPID\tSTATE\tCLUSTERS\tBUSY CORES\tFREE MEMORY\tADDRESS", |host| {
+    printer.rows(hosts, "NAME\tPID\tSTATE\tCLUSTERS\tBUSY CORES\tFREE MEMORY\tADDRESS\tSPEED\tBUILD", |host| {
         let Host { name, pid, clusters, busy_cores, cores, address, .. } = host;
         let (state, free) = (word(host.state), indicatif::BinaryBytes(host.available_memory_bytes));
-        let remark =
-            host.waiting_for.as_ref().map(|why| format!("\t{}", crate::print::harmless(why))).unwrap_or_default();
-        format!("{name}\t{pid}\t{state}\t{clusters}\t{busy_cores:.1} of {cores}\t{free}\t{address}{remark}")
+        let remarks = host.trouble().into_iter().chain(host.waiting_for.clone());
+        let remark = remarks.map(|why| format!("\t{}", crate::print::harmless(&why))).join("");
+        let (speed, build) = (host.speed.map_or("-".to_owned(), |it| it.to_string()), host.build.as_deref().unwrap_or("-"));
+        format!("{name}\t{pid}\t{state}\t{clusters}\t{busy_cores:.1} of {cores}\t{free}\t{address}\t{speed}\t{build}{remark}")
     })
 }

@@ -95,6 +95,10 @@ class Report(BaseModel, frozen=True):
     pause_us: Pauses
     cross_host_pause_us: Pauses
     hosts: dict[str, str]
+    host_speeds: dict[str, int] = {}
+    host_notices: list[str] = []
+    compared_hosts: int = 0
+    ended_at_s: int | None = None
     unsupported_calls: dict[str, dict[str, int]]
     unsupported_by: dict[str, dict[str, list[str]]] = {}
     missing_files: dict[str, list[MissingFile]] = {}
@@ -181,10 +185,14 @@ class Warp(BaseModel, frozen=True):
 class Host(BaseModel, frozen=True):
     name: str
     pid: int
-    state: Literal["up", "draining", "silent", "lost"]
+    state: Literal["up", "draining", "closed", "silent", "lost"]
     clusters: int
     waiting_for: str | None = None
     unmoved: int = 0
+    closed_because: str | None = None
+    doubt: str | None = None
+    speed: int | None = None
+    build: str | None = None
 
 
 Right = Literal["submit", "read", "exec", "read-all"]

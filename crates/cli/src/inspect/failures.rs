@@ -35,6 +35,7 @@ impl Failures {
         if let Some(other) = &self.against {
             failure::compare(&mut groups, &self.groups(other, printer).await?);
         }
+        self.tell_of_hosts(printer).await;
         match printer.json {
             true => groups.iter().try_for_each(|group| printer.value(group, String::new)),
             false if groups.is_empty() => printer.value(&(), || "no failures"),
@@ -42,8 +43,22 @@ impl Failures {
         }
     }
 
+    /// A host may be the cause of a batch's failures.
+    async fn tell_of_hosts(&self, printer: Printer) {
+        let Some(Ok(client)) = self.batch_name(&self.source).map(|_| self.farm.client()) else { return };
+        // A folder of that name can be read without the farm.
+        let hosts = tokio::time::timeout(lockstep_api::link::SILENCE, client.hosts()).await;
+        for host in hosts.into_iter().flatten().flatten() {
+            host.trouble().inspect(|why| printer.notice(format_args!("host {} is {}", host.name, harmless(why))));
+        }
+    }
+
+    fn batch_name<'a>(&self, source: &'a Path) -> Option<&'a str> {
+        source.to_str().filter(|name| self.farm.is_given() && !name.contains('/') && !name.starts_with('.'))
+    }
+
     async fn groups(&self, source: &Path, printer: Printer) -> Result<Vec<FailureGroup>> {
-        let name = source.to_str().filter(|name| self.farm.is_given() && !name.contains('/') && !name.starts_with('.'));
+        let name = self.batch_name(source);
         // A batch may well be named after its folder of episode files, or of results.
         let (name, own) = match (name, in_folder(source)?) {
             (Some(name), Some(own)) => (name, own),

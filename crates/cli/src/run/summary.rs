@@ -102,7 +102,7 @@ impl Finished {
         let report = &self.report;
         let others = [
             (report.faults.len(), "fault"),
-            (report.notices.len(), "notice"),
+            (report.notices.len() + report.host_notices.len(), "notice"),
             (report.retries.len(), "lost attempt"),
             (self.lost_members, "lost member"),
         ];
@@ -243,7 +243,10 @@ impl Summary {
         self.lacks_boots |=
             finished.report.boot.is_none() && matches!(outcome, Outcome::Pass | Outcome::Fail | Outcome::Timeout);
         let (passed, is_large) = (outcome.is_clean(), self.expected > PASSES_LISTED);
-        let (noticed, retried) = (passed && !finished.report.notices.is_empty(), !finished.report.retries.is_empty());
+        let (noticed, retried) = (
+            passed && !(finished.report.notices.is_empty() && finished.report.host_notices.is_empty()),
+            !finished.report.retries.is_empty(),
+        );
         self.with_notices += u64::from(noticed && outcome == Outcome::Pass);
         self.retried += u64::from(retried);
         self.flaky += u64::from(finished.report.flaky);

@@ -104,6 +104,7 @@ mod setup_twins;
 mod shared_pasts;
 mod short_work;
 mod shutdowns;
+mod sick_hosts;
 mod signal_faults;
 mod small_disks;
 mod small_files;

@@ -24,6 +24,26 @@ pub struct Host {
     /// How many clusters have failed during its drain, at the deadline or with any of their hosts.
     #[serde(default)]
     pub unmoved: usize,
+    /// Why it gets no work though it is heard, as in `lacks /usr/bin/seq, unlike 3 of the 4 hosts`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed_because: Option<String>,
+    /// The same of a host that stays open, since the farm cannot tell whether it or the others are right.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
+    /// How often a second one of its cores does a fixed piece of work. Only figures of one build can be compared.
+    #[serde(default)]
+    pub speed: Option<u64>,
+    /// Of its agent. Clusters move only between hosts of one build.
+    #[serde(default)]
+    pub build: Option<String>,
+}
+
+impl Host {
+    /// What is wrong with it, if anything is.
+    pub fn trouble(&self) -> Option<String> {
+        let closed = self.closed_because.as_ref().map(|why| format!("closed, since it {why}"));
+        closed.or_else(|| self.doubt.as_ref().map(|why| format!("in doubt, since it {why}")))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -32,6 +52,8 @@ pub enum HostState {
     Up,
     /// Its clusters move to other hosts, and it gets nothing new.
     Draining,
+    /// Its disk, its files or its speed are unfit, so it gets nothing new until that is mended.
+    Closed,
     /// It has gone quiet, and gets nothing new until it is heard from.
     Silent,
     /// Its lease ran out, and its clusters were failed.

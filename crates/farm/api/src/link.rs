@@ -51,7 +51,7 @@ pub fn knock(incarnation: u64) -> Vec<u8> {
 pub enum ToController {
     /// The first message. A part that has ended is `Uploading` here, and its record follows.
     Hello {
-        agent: Agent,
+        agent: Box<Agent>,
         load: Load,
         parts: Vec<(ClusterId, PartState)>,
         /// Of those parts, the ones that a move has touched.
@@ -84,7 +84,7 @@ pub enum ToAgent {
     /// Answers `Hello` and each `Load`. An agent with no link tries these others, to learn whether it is cut off.
     Heard {
         witnesses: Vec<SocketAddr>,
-        /// It is to become empty, so it keeps no trunks.
+        /// It is to become empty, or is closed, so it keeps no trunks.
         draining: bool,
     },
     /// How far the farm's state has got. The agent gives that back, as `seen` in the URL of each later link.
@@ -129,12 +129,19 @@ pub struct Agent {
     /// The farm forgets it when it goes.
     #[serde(default)]
     pub ephemeral: bool,
+    /// Snapshots and recordings fit only the build that made them. Earlier releases stored none.
+    #[serde(default)]
+    pub build: String,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
     pub available_memory_bytes: u64,
     pub available_disk_bytes: u64,
+    /// Its disk has not finished a small write for 10 s.
+    pub has_disk_stalled: bool,
+    /// How often a second one of its cores does a fixed piece of work, or zero if that is not known.
+    pub speed: u64,
     /// How many more processes the machine can spare.
     pub available_processes: u64,
     /// The most processes that a part and all its copies may have together.
@@ -177,6 +184,8 @@ pub struct PartLoad {
     pub clock_ns: u64,
     pub warps: u64,
     pub skipped_ns: u64,
+    /// It should have been stopped by force by now, for a cancel or its limit of real time.
+    pub is_overdue: bool,
 }
 
 /// The state of one host's part of a cluster.
@@ -223,6 +232,8 @@ pub enum Request {
     HandIn,
     /// Like [`ToAgent::Remove`], and answers once the guests are gone.
     Remove,
+    /// Answers [`Answer::Found`] for these paths of the host's own folders. It is of no cluster.
+    LookFor(Vec<String>),
     /// Has the agent open a WebSocket under this number, and serve [`crate::socket::Frame`]s on it.
     Open {
         stream: u64,
@@ -402,10 +413,17 @@ pub enum Target {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    At { clock_ns: u64 },
-    Lease { lease: u64, clock_ns: u64 },
+    At {
+        clock_ns: u64,
+    },
+    Lease {
+        lease: u64,
+        clock_ns: u64,
+    },
     Status(PartStatus),
     Record(Box<Record>),
+    /// For each path, whether guests would find something there, if that can be told.
+    Found(Vec<Option<bool>>),
     Spec(Box<LaunchSpec>),
     Fenced(Fenced),
 }

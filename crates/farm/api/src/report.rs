@@ -65,6 +65,18 @@ pub struct Report {
     pub cross_host_pause_us: Pauses,
     /// Each member's host.
     pub hosts: BTreeMap<String, String>,
+    /// The speed of each of those as it ended: how often a second one core does a fixed piece of work.
+    #[serde(default)]
+    pub host_speeds: BTreeMap<String, u64>,
+    /// Why those hosts may have swayed the verdict. More may be added after it has been delivered.
+    #[serde(default)]
+    pub host_notices: Vec<String>,
+    /// How many hosts the farm heard as it ended. Its own were compared with those.
+    #[serde(default)]
+    pub compared_hosts: usize,
+    /// The leader's date as it ended, in seconds from the Unix epoch.
+    #[serde(default)]
+    pub ended_at_s: Option<u64>,
     /// For each member, the calls that it made and the guest kernel lacks, and how often.
     pub unsupported_calls: BTreeMap<String, BTreeMap<String, u64>>,
     /// For each member and each of those calls, the names of the first few processes that made it.
@@ -171,7 +183,8 @@ impl Report {
     pub fn happenings(&self) -> impl Iterator<Item = (u64, String)> {
         let faults = self.faults.iter().map(|fault| (fault.at_ns, fault.action.clone()));
         let notices = self.notices.iter().map(|notice| (notice.at_ns, format!("{}: {}", notice.member, notice.text)));
-        faults.merge_by(notices, |fault, notice| fault.0 <= notice.0)
+        let of_hosts = self.host_notices.iter().map(|text| ((self.cluster_seconds * 1e9) as u64, text.clone()));
+        faults.merge_by(notices, |fault, notice| fault.0 <= notice.0).chain(of_hosts)
     }
 
     /// Sums up a whole cluster's record. `retries` has a reason for each attempt before this one.
@@ -215,6 +228,10 @@ impl Report {
             pause_us: (&record.pauses).into(),
             cross_host_pause_us: (&record.cross_host_pauses).into(),
             hosts,
+            host_speeds: BTreeMap::new(),
+            host_notices: Vec::new(),
+            compared_hosts: 0,
+            ended_at_s: None,
             unsupported_calls: members()
                 .filter(|member| !member.unsupported.is_empty())
                 .map(|member| (member.name.clone(), member.unsupported.clone()))

@@ -26,6 +26,7 @@ pub struct Metrics {
     carried_bytes: Counter,
     pub retries: Counter,
     pub hosts_lost: Counter,
+    pub hosts_closed: Counter,
     pub moves: Counter,
     pub overloaded_seconds: Counter<f64, AtomicU64>,
 }
@@ -37,6 +38,8 @@ pub struct Gauges {
     pub queued: u64,
     pub clusters: usize,
     pub hosts: Vec<HostState>,
+    /// The hosts that get no work though they are heard, and why.
+    pub closed: Vec<(String, String)>,
 }
 
 impl Metrics {
@@ -70,9 +73,15 @@ impl Metrics {
             gauge
         };
         let hosts = Labelled::<Gauge>::default();
-        for state in [HostState::Up, HostState::Draining, HostState::Silent, HostState::Lost] {
+        for state in [HostState::Up, HostState::Draining, HostState::Closed, HostState::Silent, HostState::Lost] {
             let count = now.hosts.iter().filter(|host| **host == state).count();
             hosts.get_or_create(&[("state", word(state))]).set(count as i64);
+        }
+        let closed = Family::<[(&'static str, String); 2], Gauge>::default();
+        for (host, why) in &now.closed {
+            // The library writes a label as it is, and a guest may have chosen the path in this one.
+            let why = why.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+            closed.get_or_create(&[("host", host.clone()), ("reason", why)]).set(1);
         }
         let mut all = Registry::with_prefix("lockstep");
         all.register("leader", "Whether this controller leads", gauge(now.leading.into()));
@@ -81,6 +90,12 @@ impl Metrics {
         all.register("carried_bytes", "Results and uploads that passed through it", self.carried_bytes.clone());
         all.register("hosts", "Agents by state", hosts);
         all.register("hosts_lost", "Agents whose lease ran out, or that started again", self.hosts_lost.clone());
+        all.register("closed_host", "An agent that is heard and gets no work, and why", closed);
+        all.register(
+            "hosts_closed",
+            "Times that an agent was closed for its files or speed",
+            self.hosts_closed.clone(),
+        );
         all.register("moves", "Clusters that have moved off drained hosts", self.moves.clone());
         all.register("overloaded_seconds", "Time for which the leader ran late", self.overloaded_seconds.clone());
         all.register("episodes", "Episodes that have ended, by outcome", self.episodes.clone());

@@ -77,10 +77,10 @@ fn host_rows(hosts: &[Host], most: usize) -> Markup {
         return empty(html! { "No host has joined. Run " code { "lockstep agent" } " on each machine." });
     }
     let rows = html! {
-        @for host in hosts.iter().sorted_by_key(|host| host.state == HostState::Up).take(most) {
+        @for host in hosts.iter().sorted_by_key(|host| host.state == HostState::Up && host.doubt.is_none()).take(most) {
             tr {
-                th scope="row" { (host.name) @if let Some(why) = &host.waiting_for { small { (why) } } }
-                td { span.badge.(match host.state { HostState::Up => "good", HostState::Lost => "bad", _ => "unsure" }) { (word(host.state)) } }
+                th scope="row" { (host.name) @for why in host.trouble().iter().chain(&host.waiting_for) { small { (why) } } }
+                td { span.badge.(match host.state { HostState::Up => "good", HostState::Lost | HostState::Closed => "bad", _ => "unsure" }) { (word(host.state)) } }
                 (count_cell(host.clusters as u64, ""))
                 td.number { (format!("{:.1} of {}", host.busy_cores, host.cores)) }
                 td.number { (BinaryBytes(host.available_memory_bytes)) }

@@ -14,6 +14,7 @@
 //! | `recording/<part>` | its share of the [`recording`] |
 //! | `episode.json` | the episode as it ran, from part 0 |
 
+mod absent;
 mod assertion;
 pub mod cases;
 mod cause;
@@ -36,6 +37,7 @@ mod trail;
 mod unmet;
 pub mod wording;
 
+pub use absent::AbsentFiles;
 pub use assertion::{Assertion, AssertionCount, AssertionKind, AssertionTable};
 pub use cause::Cause;
 pub use counts::WarpCounts;

@@ -153,6 +153,10 @@ pub struct Record {
     #[serde(default)]
     #[cfg_attr(feature = "openapi", schema(ignore, value_type = Option<Object>))]
     pub pending: Option<Pending>,
+    /// Of one part that has ended. The leader takes them out.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(ignore, value_type = Object))]
+    pub absent_files: crate::AbsentFiles,
 }
 
 /// Where the real time went, summed over the cluster's hosts.

@@ -88,6 +88,12 @@ mod present {
         }
     }
 
+    /// The agent poses as a machine that is slower, by the factor in the file `LOCKSTEP_SLOWNESS_FILE`.
+    pub fn slowness() -> u32 {
+        let read = |path| std::fs::read_to_string(path).ok()?.parse().ok();
+        env::var_os("LOCKSTEP_SLOWNESS_FILE").and_then(read).unwrap_or(1)
+    }
+
     /// What the agent sends to others is delayed at random, by up to this much.
     pub fn link_delay() -> Duration {
         Duration::from_micros(env::var("LOCKSTEP_LINK_DELAY_US").ok().and_then(|text| text.parse().ok()).unwrap_or(0))
@@ -115,6 +121,10 @@ mod absent {
 
     pub fn memory() -> Option<(u64, u64)> {
         None
+    }
+
+    pub fn slowness() -> u32 {
+        1
     }
 
     pub fn crash_point(_part: u16, _seq: u64, _step: &str) {}

@@ -161,6 +161,7 @@ impl Leader {
             queued: farm.batches.values().map(Batch::queued).sum(),
             clusters: farm.clusters.len(),
             hosts: farm.hosts.values().map(Host::state).collect(),
+            closed: farm.hosts.iter().filter_map(|(name, host)| Some((name.clone(), host.ailment()?))).collect(),
         }
     }
 

@@ -10,6 +10,7 @@
 //! | job | done by |
 //! |---|---|
 //! | agents' links and leases | [`Hosts`] |
+//! | closing hosts that would give wrong verdicts | [`health`] |
 //! | accepting and ending batches | [`Batches`] |
 //! | reading and packing verdicts | [`Verdicts`] |
 //! | adding them up | [`Failures`] |
@@ -31,6 +32,7 @@ mod batches;
 mod clusters;
 mod doomed;
 mod draining;
+mod health;
 mod hosts;
 mod inventory;
 mod late_writes;
@@ -81,6 +83,7 @@ impl Leader {
         let epoch = leader.journal.state().position().epoch;
         let mut farm = Farm { hosts: hosts.into(), batches: batches.into(), epoch, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
+        leader.load_health(&mut farm).await?;
         leader.load_teams(&mut farm).await?;
         leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
@@ -107,6 +110,8 @@ impl Leader {
         tokio::select! {
             never = self.keep_watching_owners() => never,
             never = self.keep_draining() => never,
+            never = self.keep_judging_hosts() => never,
+            never = Hosts::of(self).keep_freeing_stuck_clusters() => never,
             never = self.keep_reviving() => never,
             never = self.keep_trimming_trunks() => never,
             never = Verdicts::of(self).keep_packing() => never,

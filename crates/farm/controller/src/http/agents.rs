@@ -98,7 +98,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket, seen: Option<Positio
     let (link, mut outbox) = Link::new(agent.name.clone(), leader.deposed.child_token());
     let desk = Desk::open(link.clone());
     link.send(ToAgent::Welcome { controller: *INCARNATION, link: desk.number });
-    if let Err(error) = Hosts::of(&leader).admit(&link, agent, load, parts, &moved) {
+    if let Err(error) = Hosts::of(&leader).admit(&link, *agent, load, parts, &moved) {
         let _ = sink.send(Message::Binary(link::encode(&ToAgent::Refused(error.message)))).await;
         return;
     }

@@ -43,6 +43,14 @@ impl Node {
             }
             Request::Move(step) => async move { node.take_step(id, step).await }.boxed(),
             Request::HandIn => async move { node.hand_in_on_request(id).await.map(done) }.boxed(),
+            Request::LookFor(paths) => async move {
+                let look = move || {
+                    let base = node.host.0.digests.view()?;
+                    Ok(paths.iter().map(|path| Some(base.look(path.as_ref()).ok()?.is_some())).collect())
+                };
+                tokio::task::spawn_blocking(look).await?.map(Answer::Found)
+            }
+            .boxed(),
             Request::Settle => async move {
                 node.await_own_way(id).await;
                 let (part, _) = node.part(id)?;

@@ -46,6 +46,7 @@ impl Node {
             never = self.stop_copies_while_short() => Ok(never),
             never = self.shed_while_exhausted() => Ok(never),
             never = self.keep_disk_free() => Ok(never),
+            never = self.probes.keep_counting() => Ok(never),
             never = self.seen.keep_noting() => Ok(never),
             never = self.share_time() => Ok(never),
         }
@@ -96,7 +97,7 @@ impl Node {
             state.outbox = Some(line.outbox.clone());
             let standings = state.parts.iter().map(|(id, held)| (*id, held.standing));
             let moved = standings.filter(|(_, standing)| *standing != <_>::default()).collect();
-            (ToController::Hello { agent: self.agent.clone(), load, parts, moved }, ended)
+            (ToController::Hello { agent: self.agent.clone().into(), load, parts, moved }, ended)
         };
         // These records may be many, so each waits until there is nothing else to say.
         let records = stream::iter(ended).filter_map(|cluster| {

@@ -1,7 +1,7 @@
 //! Measures the machine and its parts, for the controller's placement.
 
 use super::{Node, State, parts::Held, trunks::processes_of};
-use crate::Gauges;
+use crate::{Gauges, Part};
 use lockstep_api::{
     ClusterId,
     link::{Agent, Load, PartLoad, PartState, ToController},
@@ -43,7 +43,8 @@ impl Meter {
         self.last.is_some() && self.samples < EARLY_SAMPLES
     }
 
-    fn read(&mut self, gauges: &Gauges, is_held_back: bool) -> PartLoad {
+    fn read(&mut self, part: &Part, is_held_back: bool) -> PartLoad {
+        let gauges = part.gauges();
         let (now, idle) = (Instant::now(), gauges.idle());
         if is_held_back {
             self.last = Some((now, idle));
@@ -60,6 +61,7 @@ impl Meter {
             clock_ns: gauges.clock_ns.load(Relaxed),
             warps: gauges.warps.load(Relaxed),
             skipped_ns: gauges.skipped_ns.load(Relaxed),
+            is_overdue: part.is_overdue(),
         }
     }
 }
@@ -89,6 +91,7 @@ pub fn describe(
         // The rest are for its link, its uploads and callers' streams.
         descriptors: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3,
         ephemeral,
+        build: crate::replay::VERSION.clone(),
     })
 }
 
@@ -134,7 +137,7 @@ impl Node {
         let read = |(id, held): (&ClusterId, &mut Held)| {
             let is_held_back =
                 state.is_short && held.is_copy || held.state == PartState::Paused && !held.lineage.steered;
-            Some((*id, held.meter.read(held.part.as_ref()?.gauges(), is_held_back)))
+            Some((*id, held.meter.read(held.part.as_ref()?, is_held_back)))
         };
         let parts: Vec<_> = state.parts.iter_mut().filter(|(_, held)| is_due(held)).filter_map(read).collect();
         let launched = state.parts.values().filter_map(|held| held.part.as_ref());
@@ -144,6 +147,8 @@ impl Node {
         Load {
             available_memory_bytes: crate::memory::measure().free_bytes + idle_trunk_bytes,
             available_disk_bytes: if state.doubts_disk { 0 } else { self.disk.free_bytes() },
+            has_disk_stalled: self.probes.has_disk_stalled(),
+            speed: self.probes.speed(),
             available_processes: available_processes(own_processes, processes_of(&state.trunks)),
             group_processes: lockstep_sandbox::MAX_GROUP_PROCESSES,
             parts,

@@ -17,6 +17,7 @@ mod load;
 mod moving;
 mod parcels;
 mod parts;
+mod probes;
 mod saving;
 mod seen;
 mod shedding;
@@ -96,6 +97,7 @@ pub struct Node {
     stays: stay::Stays,
     seen: seen::Seen,
     disk: Disk,
+    probes: probes::Probes,
     cache: Cache,
     trunk_bytes: u64,
     store: trunks::Store,
@@ -198,6 +200,7 @@ impl Node {
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
             disk: Disk::new(data.work.clone(), uploads, callers_folders),
+            probes: probes::Probes::start(data.work.clone())?,
             stays: stay::Stays::new(data.work.join(data::CLUSTERS)),
             data,
             seen,

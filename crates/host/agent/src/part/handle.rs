@@ -297,6 +297,10 @@ impl Part {
         Some((cause, reason))
     }
 
+    pub fn is_overdue(&self) -> bool {
+        self.owner.0.deadline.missed().is_some()
+    }
+
     /// The sender closes when the part's thread is gone.
     pub fn state(&self) -> watch::Receiver<State> {
         self.state.clone()

@@ -143,6 +143,7 @@ impl<'a> Verdicts<'a> {
                 status.report.ok_or_else(|| ErrorKind::Internal.because("a stored status has no report"))?;
             report.name = name.unwrap_or(report.name);
             Loss::add_to(&mut report, losses);
+            self.leader.farm().health.add_notices(&mut report);
             Ok(Some((VerdictLine::Intact(Box::new(Verdict { seq, episode, repeat, branch, cluster, report })), bytes)))
         };
         // Only small reports are read ahead.

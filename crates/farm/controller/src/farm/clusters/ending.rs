@@ -19,13 +19,6 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 const STORE_RETRY_GAP: Duration = Duration::from_secs(1);
 
-fn records(cluster: &Cluster) -> impl Iterator<Item = &Record> {
-    cluster.parts.iter().filter_map(|part| match &part.standing {
-        Standing::Held(PartState::Ended(record, _)) => Some(&**record),
-        _ => None,
-    })
-}
-
 fn inline_output(part: &Part) -> Option<&bytes::Bytes> {
     if let Standing::Held(PartState::Ended(_, output)) = &part.standing { output.as_ref() } else { None }
 }
@@ -90,7 +83,7 @@ impl Leader {
     pub(in crate::farm) fn review(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.life.is_closing()) else { return };
         if !cluster.parts.iter().all(|part| part.is_over()) {
-            if records(cluster).any(|record| is_failed(record) || record.forced) {
+            if cluster.records().any(|record| is_failed(record) || record.forced) {
                 farm.abort_parts(id);
             }
             return;
@@ -128,7 +121,7 @@ impl Leader {
             let farm = &mut *self.farm();
             let Some(cluster) = farm.clusters.get_mut(&id) else { return };
             // A caller's cluster cannot run again, so it keeps its verdict.
-            if cluster.loss.is_none() && cluster.batch().is_some() && !records(cluster).any(is_failed) {
+            if cluster.loss.is_none() && cluster.batch().is_some() && !cluster.records().any(is_failed) {
                 cluster.loss = lost.map(|why| Loss::new(Cause::Outage, why));
             }
             if cluster.loss.is_none() {
@@ -169,8 +162,12 @@ impl Leader {
     }
 
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
+        self.examine(farm, id, Self::end_examined);
+    }
+
+    fn end_examined(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get(&id) else { return };
-        let mut record = Record::merge(records(cluster).cloned());
+        let mut record = Record::merge(cluster.records().cloned());
         let reported = record.outcome.filter(|_| is_failed(&record)).map(|_| Loss::reported(&record));
         let mut loss = reported.into_iter().chain(cluster.loss.clone()).max_by_key(|loss| loss.cause);
         match &mut loss {
@@ -204,6 +201,7 @@ impl Leader {
         let mut report =
             Report { bad_input, drawn_faults, ..Report::new(status.name.clone(), &record, hosts, Vec::new()) };
         report.id = Some(id);
+        farm.describe_hosts(id, &mut report);
         report.failures = lockstep_search::failure::named(Some(&farm.clusters[&id].episode), &record);
         Loss::add_to(&mut report, retries);
         status.report = Some(report);

@@ -93,7 +93,9 @@ impl<'a> Inspector<'a> {
         if let Some(gone) = self.gone(id) {
             gone.cancelled().await;
         }
-        self.leader.objects().status(id).await.map_err(|error| match batch {
+        let mut status = self.leader.objects().status(id).await;
+        status.iter_mut().flat_map(|it| &mut it.report).for_each(|it| self.leader.farm().health.add_notices(it));
+        status.map_err(|error| match batch {
             Some(batch) if error.kind == ErrorKind::NotFound => error.kind.because(format!(
                 "cluster {id} has gone with no verdict of its own, as a trunk or a lost attempt does; \
                  `lockstep collect {batch}` gives its batch's results"

@@ -17,6 +17,8 @@ pub struct FakeAgent {
     name: String,
     link: Arc<Link>,
     messages: UnboundedReceiver<ToAgent>,
+    /// What its host has, of the files that it is asked for.
+    pub files: Vec<String>,
 }
 
 pub struct Call {
@@ -46,6 +48,7 @@ impl FakeAgent {
             memory_bytes,
             descriptors,
             ephemeral: false,
+            build: String::new(),
         }
     }
 
@@ -71,7 +74,7 @@ impl FakeAgent {
         let (name, leader) = (agent.name.clone(), leader.clone());
         let (link, messages) = Link::new(name.clone(), leader.deposed.child_token());
         Hosts::of(&leader).admit(&link, agent, load(1 << 30), parts, moved)?;
-        Ok(Self { leader, name, link, messages })
+        Ok(Self { leader, name, link, messages, files: Vec::new() })
     }
 
     pub fn rest_all(leader: &Leader) {
@@ -100,6 +103,15 @@ impl FakeAgent {
 
     pub fn report_disk(&self, available_bytes: u64) {
         self.send(ToController::Load(load(available_bytes)));
+    }
+
+    pub fn report_health(&self, speed: u64, has_disk_stalled: bool) {
+        self.send(ToController::Load(Load { speed, has_disk_stalled, ..load(1 << 30) }));
+    }
+
+    pub fn report_overdue(&self, id: ClusterId) {
+        let parts = vec![(id, lockstep_api::link::PartLoad { is_overdue: true, ..<_>::default() })];
+        self.send(ToController::Load(Load { parts, ..load(1 << 30) }));
     }
 
     pub fn report(&self, cluster: ClusterId, state: PartState) {
@@ -153,8 +165,14 @@ impl FakeAgent {
                 } else {
                     None
                 };
+                let answer = match &request {
+                    Request::LookFor(paths) => {
+                        Answer::Found(paths.iter().map(|it| Some(self.files.contains(it))).collect())
+                    }
+                    _ => Answer::Done,
+                };
                 let call = Call { number, cluster, request };
-                self.answer(&call, error.map_or(Ok(Answer::Done), Err));
+                self.answer(&call, error.map_or(Ok(answer), Err));
                 if matches!(call.request, Request::Launch | Request::Start(_)) {
                     self.report(cluster, PartState::Running);
                     return Some(cluster);

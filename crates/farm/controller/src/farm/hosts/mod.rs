@@ -7,6 +7,7 @@ mod knocking;
 pub mod leases;
 mod limbo;
 mod misplaced;
+pub mod stuck;
 
 use super::{
     leader::{Leader, date},
@@ -112,6 +113,8 @@ impl<'a> Hosts<'a> {
             self.leader.journal.write(host.save());
         }
         farm.hosts.insert_in_order(name.clone(), host);
+        farm.show_health(&name);
+        farm.evidence.forget_files();
         farm.limbo.remove(&name);
 
         let mut held: HashMap<_, _> = parts.into_iter().collect();
@@ -142,6 +145,7 @@ impl<'a> Hosts<'a> {
         }
         held.into_keys().for_each(|id| self.leader.disown(farm, &name, id));
         self.take_load(farm, &name, load);
+        self.leader.judge_speeds(farm);
         self.leader.joined.notify_waiters();
         Ok(())
     }
@@ -190,7 +194,7 @@ impl<'a> Hosts<'a> {
         let parts = std::mem::take(&mut load.parts);
         farm.warmth.hear(name, std::mem::take(&mut load.trunks));
         host.load = load;
-        let draining = farm.hosts[name].record.draining;
+        let draining = farm.hosts[name].record.draining || farm.hosts[name].flaw.is_some();
         if let Ok(link) = farm.link(name) {
             link.answer_heartbeats_with(Heard { witnesses: farm.witnesses(name), draining });
         }
@@ -258,7 +262,7 @@ impl<'a> Hosts<'a> {
                 .farm()
                 .hosts
                 .values()
-                .filter(|host| matches!(host.state(), HostState::Up | HostState::Draining))
+                .filter(|host| matches!(host.state(), HostState::Up | HostState::Draining | HostState::Closed))
                 .count()
                 >= up
             {
@@ -300,6 +304,10 @@ impl<'a> Hosts<'a> {
             let available_memory_bytes = host.load.available_memory_bytes;
             let (waiting_for, unmoved) = (farm.why_occupied(&name), host.record.drain.unmoved);
             api::Host {
+                closed_because: host.ailment(),
+                doubt: farm.health.why_doubted(&name).map(str::to_owned),
+                speed: Some(host.load.speed).filter(|speed| *speed > 0),
+                build: Some(host.record.agent.build.clone()).filter(|build| !build.is_empty()),
                 name,
                 pid,
                 state,
@@ -330,6 +338,10 @@ impl<'a> Hosts<'a> {
             let farm = &mut *self.leader.farm();
             if drain {
                 self.end_limbo_of_dead(farm, name);
+            }
+            if !drain {
+                farm.health.reopen(name);
+                self.leader.act_on_findings(farm);
             }
             if let Some(host) = farm.hosts.get_mut(name) {
                 host.record.draining = drain;

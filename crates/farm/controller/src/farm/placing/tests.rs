@@ -8,6 +8,7 @@ mod reads;
 mod retries;
 mod scale;
 mod shares;
+mod sick_hosts;
 
 use crate::principal::Principal;
 use crate::{

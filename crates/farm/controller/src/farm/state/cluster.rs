@@ -3,7 +3,7 @@
 use super::{loss::Loss, moves::Moves, reached::Reached, shared_read::SharedRead, uncommitted::Commit};
 use crate::source::Slot;
 use lockstep_api::{
-    ClusterId, Error, ErrorKind, Owner, Team,
+    ClusterId, Error, ErrorKind, Owner, Record, Team,
     link::{PartLoad, PartState},
 };
 use lockstep_episode::{Episode, PlanNs};
@@ -113,6 +113,8 @@ pub struct Cluster {
     /// A part has had leave to hand in by a route that the leader cannot cut.
     pub may_write_late: bool,
     pub loss: Option<Loss>,
+    /// For its report: what was in doubt about its hosts as it ended.
+    pub host_notices: Vec<String>,
     pub owner: Option<Owner>,
     /// Why it is to end now, with the output that it has.
     pub cut_off: Option<String>,
@@ -150,6 +152,7 @@ impl Cluster {
             life: Life::OnHosts,
             may_write_late: false,
             loss: None,
+            host_notices: Vec::new(),
             owner: None,
             cut_off: None,
             inherited: false,
@@ -190,6 +193,14 @@ impl Cluster {
 
     pub fn hosts(&self) -> Vec<String> {
         self.parts.iter().map(|part| part.host.clone()).collect()
+    }
+
+    /// Of the parts that have ended.
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.parts.iter().filter_map(|part| match &part.standing {
+            Standing::Held(PartState::Ended(record, _)) => Some(&**record),
+            _ => None,
+        })
     }
 
     pub fn part_on(&self, host: &str) -> Option<&Part> {

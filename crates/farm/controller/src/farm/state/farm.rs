@@ -67,6 +67,8 @@ pub struct Farm {
     pub epoch: u64,
     /// Hosts' silence is counted in ticks, and none ends while the store hangs, or while the leader seems to be cut off.
     pub lease_tick_began: Option<tokio::time::Instant>,
+    pub health: super::Health,
+    pub evidence: super::evidence::Evidence,
     pub demands: lockstep_placing::Demands,
     pub warmth: Warmth,
     /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].

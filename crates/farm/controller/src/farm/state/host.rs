@@ -66,6 +66,8 @@ pub struct Host {
     /// Its last report, without the parts and the trunks.
     pub load: Load,
     pub crowding: Crowding,
+    /// Why [`Health`](super::Health) has closed it.
+    pub flaw: Option<String>,
 }
 
 pub fn host_key(name: &str) -> String {
@@ -88,6 +90,7 @@ impl Host {
             namesakes: HashMap::new(),
             load: Load::default(),
             crowding: Crowding::default(),
+            flaw: None,
         }
     }
 
@@ -139,6 +142,7 @@ impl Host {
             HostRecord { lost_at_s: Some(_), .. } => HostState::Lost,
             _ if !self.is_heard() => HostState::Silent,
             HostRecord { draining: true, .. } => HostState::Draining,
+            _ if !self.is_open() => HostState::Closed,
             _ => HostState::Up,
         }
     }
@@ -168,12 +172,14 @@ impl Host {
 
     /// Whether it has too little disk for new work, though that disk takes writes.
     pub fn is_cramped(&self) -> bool {
-        self.is_heard() && (1..LEAST_DISK_BYTES).contains(&self.load.available_disk_bytes)
+        self.is_heard()
+            && !self.load.has_disk_stalled
+            && (1..LEAST_DISK_BYTES).contains(&self.load.available_disk_bytes)
     }
 
     /// Whether it may be given new work.
     pub fn is_open(&self) -> bool {
-        self.can_work() && !self.record.draining
+        self.can_work() && !self.record.draining && self.flaw.is_none()
     }
 
     /// Whether it is open, or may soon be again.
@@ -183,15 +189,22 @@ impl Host {
 
     /// Names a host that is not open, and says why not.
     pub fn why_closed(&self) -> String {
-        let why = match self.is_heard() && !self.has_disk() {
-            true => "has no disk that takes writes".to_owned(),
-            false => format!("is {}", api::word(self.state())),
-        };
+        let why = self.ailment().unwrap_or_else(|| format!("is {}", api::word(self.state())));
         format!("host {}, which {why}", self.record.agent.name)
     }
 
+    /// What keeps work from it though it is heard, in words that follow its name.
+    pub fn ailment(&self) -> Option<String> {
+        match self.load {
+            _ if !self.is_heard() => None,
+            Load { has_disk_stalled: true, .. } => Some("has a disk that has stalled".to_owned()),
+            _ if !self.has_disk() => Some("has no disk that takes writes".to_owned()),
+            _ => self.flaw.clone(),
+        }
+    }
+
     pub fn has_disk(&self) -> bool {
-        self.load.available_disk_bytes >= LEAST_DISK_BYTES
+        self.load.available_disk_bytes >= LEAST_DISK_BYTES && !self.load.has_disk_stalled
     }
 
     pub fn is_on(&self, link: &Arc<Link>) -> bool {

@@ -21,6 +21,9 @@ pub struct Loss {
     /// Its host was drained, which no episode can bring about.
     #[serde(default)]
     pub was_drained: bool,
+    /// It ran on a host that has been closed, or grew from a trunk that did.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub of_sick_host: bool,
     /// Where the attempt ran.
     #[serde(default)]
     pub hosts: Vec<String>,
@@ -50,6 +53,7 @@ impl Loss {
             bad_input,
             would_fit: false,
             was_drained: false,
+            of_sick_host: false,
             hosts: Vec::new(),
             wall: Duration::ZERO,
             outgrew: false,

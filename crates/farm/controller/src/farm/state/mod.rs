@@ -6,8 +6,10 @@ mod batch;
 mod cluster;
 mod counting;
 mod crowding;
+mod evidence;
 mod farm;
 mod fitness;
+mod health;
 mod host;
 mod job;
 mod kept;
@@ -35,10 +37,12 @@ pub use batch::{
     BATCH_FOLDER, Batch, BatchRecord, CANCELLED, MAX_FINGERPRINTS, batch_key, missing_upload, unknown_batch, uploads_of,
 };
 pub use cluster::{Cluster, Life, Origin, Part, Standing, unknown_cluster};
+pub use evidence::Censuses;
 pub use farm::Farm;
 pub use fitness::Fitness;
+pub use health::{Census, Health, Peer, Ruling};
 pub use host::{HOST_FOLDER, Host, HostRecord, Presence, host_key};
-pub use job::{Open, Pending, recording_folder};
+pub use job::{Open, Pending, recording_folder, recording_key};
 pub use kept::{digest_of, kept_folder, kept_key, note_kept};
 pub use link::{Heard, Link, Mail, out_of_reach};
 pub use loss::Loss;

@@ -149,10 +149,11 @@ impl Queue {
         unwanted.flat_map(|open| &mut open.replicas).for_each(|replica| replica.must_relocate = true);
     }
 
-    /// What a job's pending branches would ask of a kept trunk. One that has failed by itself trusts none.
+    /// What a job's pending branches would ask of a kept trunk. One that has failed by itself, or by a sick host, trusts none.
     pub fn prefix(&self, root: Slot) -> Option<Prefix> {
         let open = self.open(root)?;
-        let has_failed = self.losses.range(root.with_siblings()).any(|(_, losses)| own_failures(losses) > 0);
+        let is_doubtful = |loss: &Loss| !loss.of_host || loss.of_sick_host;
+        let has_failed = self.losses.range(root.with_siblings()).any(|(_, losses)| losses.iter().any(is_doubtful));
         let (points, branches) = (&open.job.points, open.pending.len().max(1) as u32);
         (!points.is_empty() && !has_failed && self.suspects(root).is_empty()).then(|| Prefix {
             points: points.clone(),

@@ -9,7 +9,10 @@ use crate::{
     stand_ins::{StandIns, stand_ins_for},
 };
 use lockstep_device::{Look, NEVER, layout::is_carried};
-use lockstep_record::recording::{Barred, BaseEntry, Piece};
+use lockstep_record::{
+    AbsentFiles,
+    recording::{Barred, BaseEntry, Piece},
+};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, sync::Arc, time::SystemTime};
@@ -157,6 +160,11 @@ impl HostFiles {
             |(path, seen): &(&Vec<u8>, &Seen)| self.base.has_changed(as_path(path), seen.is_used, seen.since);
         let changed = other.or_else(|| self.seen.iter().find(has_changed).map(|(path, _)| path));
         changed.map_or(Ok(()), |path| Err(format!("{} has changed on its host", as_path(path).display())))
+    }
+
+    pub fn absent(&self) -> AbsentFiles {
+        let absent = self.seen.iter().filter(|(_, seen)| matches!(seen.first, Some((None, _))));
+        AbsentFiles::new(absent.map(|(path, _)| (&path[..], self.stand_ins.contains_key(path))))
     }
 
     /// Puts them in a recording, and says what keeps that from being followed.

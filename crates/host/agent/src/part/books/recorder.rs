@@ -140,6 +140,10 @@ impl Recorder {
         self.files.base.clone()
     }
 
+    pub fn absent_files(&self) -> lockstep_record::AbsentFiles {
+        self.files.absent()
+    }
+
     /// What each copy of it takes of the agent's memory.
     pub fn kept_bytes(&self) -> usize {
         self.kept_bytes.min(MAX_KEPT_BYTES)

@@ -1,0 +1,101 @@
+//! A host that lives, and lacks a program or is far slower than the rest, sways no verdict.
+
+use crate::support::{BINARY, Running, eventually, nodes::*};
+use serde_json::Value;
+
+const CALLS_HELPER: &str =
+    "[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-ec', '/usr/src/helper; sleep 3']\n";
+const LACK: &str = "lacks /usr/src/helper, unlike 2 of the 3 hosts";
+
+/// Its `/usr/src` is the folder `NAME-src`.
+fn agent(nodes: &Nodes, name: &str, has_helper: bool) -> Running {
+    nodes.shell(&format!("mkdir -m 755 {name}-src; ! {has_helper} || cp /bin/true {name}-src/helper"));
+    let script = "mount --bind $1-src /usr/src && \
+                  exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name $1 --data $1 --cores 2";
+    let running = spawn(nodes.other_command("unshare", &["-rm", "sh", "-c", script, BINARY, name]));
+    nodes.await_host(name, "state", "up");
+    running
+}
+
+/// The host that lacks the helper is the first to get work.
+fn farm(nodes: &Nodes) -> [Running; 4] {
+    let controller = nodes.controller(0, &["--data", "data"]);
+    [agent(nodes, "a", false), agent(nodes, "b", true), agent(nodes, "c", true), controller]
+}
+
+fn assert_all_passed_elsewhere(reports: &[Value]) {
+    assert!(reports.iter().all(|it| it["outcome"] == "pass" && it["hosts"]["m"] != "a"), "{reports:?}");
+}
+
+#[test]
+fn a_host_that_lacks_a_program_is_closed_and_named_until_it_has_that() {
+    let nodes = Nodes::new(1);
+    let _farm = farm(&nodes);
+    nodes.submit("broken", &CALLS_HELPER.replace("helper", "typo"), &["--repeat", "6"]);
+    assert!(nodes.collect("broken", 1).iter().all(|it| it["outcome"] == "fail" && it["attempts"] == 1));
+    assert_eq!(nodes.metric(0, "lockstep_hosts{state=\"up\"}"), 3.0);
+
+    nodes.submit("sound", CALLS_HELPER, &["--repeat", "12"]);
+    let reports = nodes.collect("sound", 0);
+    assert_all_passed_elsewhere(&reports);
+    let kept = format!("host a {LACK}; the outcome there was fail: m exited with 127");
+    assert!(reports.iter().any(|report| report["retries"][0] == kept), "{reports:?}");
+    assert!(reports.iter().all(|it| it["host_speeds"][it["hosts"]["m"].as_str().unwrap()].as_u64() > Some(0)));
+    assert!(nodes.lockstep(&["hosts"]).ok().contains(&format!("closed, since it {LACK}")));
+    assert!(
+        nodes.lockstep(&["failures", "sound"]).exits(0).stderr.contains(&format!("host a is closed, since it {LACK}"))
+    );
+    assert_eq!(nodes.metric(0, &format!("lockstep_closed_host{{host=\"a\",reason=\"{LACK}\"}}")), 1.0);
+    assert!(nodes.get(0, "/hosts").unwrap().contains(LACK));
+
+    nodes.shell("cp /bin/true a-src/helper");
+    nodes.await_host("a", "state", "up");
+}
+
+#[test]
+fn a_trunk_that_lacked_a_program_gives_no_branch_its_verdict() {
+    let nodes = Nodes::new(1);
+    let _farm = farm(&nodes);
+    // Other hosts replay what the trunk did not find, and each branch fails for that only after its fork.
+    let late = CALLS_HELPER.replace("/usr/src/helper; sleep 3", "/usr/src/helper || bad=1; sleep 3; exit ${bad:-0}");
+    let branches = String::from_iter((0..12).map(|nth| format!("[[branch]]\nname = 'b{nth}'\n")));
+    nodes.submit("forked", &format!("fork_at = '1s'\n{late}{branches}"), &[]);
+    let reports = nodes.collect("forked", 0);
+    assert_all_passed_elsewhere(&reports);
+    assert!(reports.len() == 12 && nodes.host("a").unwrap()["closed_because"] == LACK);
+}
+
+#[test]
+fn a_search_finds_nothing_in_what_a_host_lacks() {
+    let nodes = Nodes::new(1);
+    let _farm = farm(&nodes);
+    let idle = "[[member]]\nname = 'idle'\ncommand = ['sleep', '1d']\n";
+    let sweep = "[[sweep]]\nactions = ['freeze']\ngap = ['1s', '10s']\nlasting = ['1s', '2s']\n";
+    nodes.write("e.toml", format!("fork_at = '1s'\n{}{idle}{sweep}", CALLS_HELPER.replace("sleep 3", "sleep 60")));
+    nodes.lockstep(&["search", "e.toml", "--for", "1h", "--detach", "--batch", "hunt"]).ok();
+    nodes.await_host("a", "closed_because", LACK);
+    let status = || nodes.call("GET", "/v1/batches/hunt/search", &Value::Null);
+    let status = eventually("it has run on", || Some(status()).filter(|it| it["branches"].as_u64() > Some(20)));
+    assert_eq!(status["findings"], serde_json::json!([]));
+}
+
+#[test]
+fn a_host_that_becomes_far_slower_loses_its_attempt_and_opens_again_once_it_has_recovered() {
+    let mut nodes = Nodes::new(1);
+    let _farm = [nodes.controller(0, &["--data", "data"]), nodes.agent("b", 1), nodes.agent("c", 1)];
+    nodes.set_env("LOCKSTEP_SLOWNESS_FILE", "slowness");
+    let _slow = nodes.agent("a", 1);
+    nodes.submit("long", &napper("long", 9999.0, 0), &[]);
+    nodes.await_host("a", "clusters", 1);
+    nodes.write("slowness", "10");
+    nodes.await_host("a", "closed_because", "has under a third of the speed of 2 of the 3 hosts");
+    nodes.await_host("a", "clusters", 0);
+    eventually("it runs elsewhere", || {
+        nodes.lockstep(&["status", "--json"]).json_lines().pop().filter(|it| it["state"] == "running")
+    });
+    nodes.lockstep(&["cancel", "long"]).ok();
+    let report = nodes.collect("long", 1).remove(0);
+    assert!(report["retries"][0].as_str().unwrap().starts_with("host a has under a third"), "{report}");
+    nodes.write("slowness", "1");
+    nodes.await_host("a", "state", "up");
+}

@@ -1,0 +1,222 @@
+//! Hosts that live, and lack a file, are slow or are stuck.
+
+use super::*;
+use crate::farm::{hosts::stuck::Waits, tests::add_callers};
+use lockstep_api::{DrainRequest, HostState};
+use lockstep_record::AbsentFiles;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+const SEQ: &str = "/usr/bin/seq";
+const SPEED: u64 = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sickness {
+    None,
+    /// Its runs fail, or skip their checks and pass.
+    Lacks(Outcome),
+    Slow,
+}
+
+fn state_of(leader: &Leader, host: &str) -> HostState {
+    leader.farm().hosts[host].state()
+}
+
+/// The first is the one that may be sick.
+fn join_all(leader: &Arc<Leader>, hosts: usize, sickness: Sickness) -> Vec<FakeAgent> {
+    let mut agents = Vec::from_iter((0..hosts).map(|nth| FakeAgent::join(leader, &format!("h{nth}"))));
+    for (nth, agent) in agents.iter_mut().enumerate() {
+        agent.files.extend((nth > 0 || !matches!(sickness, Sickness::Lacks(_))).then(|| SEQ.to_owned()));
+        agent.report_health(if nth == 0 && sickness == Sickness::Slow { SPEED / 5 } else { SPEED << (nth % 2) }, false);
+    }
+    leader.judge_speeds(&mut leader.farm());
+    agents
+}
+
+/// A run that has looked for `seq`, and for a file that no host has.
+fn ran(agent: &FakeAgent, outcome: Outcome, reason: &str) -> Record {
+    let paths = ["/usr/local/bin/seq", SEQ].into_iter().filter(|path| !agent.files.iter().any(|own| own == path));
+    let absent_files = AbsentFiles::new(paths.map(|path| (path.as_bytes(), false)));
+    Record { outcome: Some(outcome), reason: Some(reason.to_owned()), absent_files, ..Record::default() }
+}
+
+/// Serves until the batch has so many verdicts.
+async fn play(
+    leader: &Leader,
+    agents: &mut [FakeAgent],
+    verdicts: u64,
+    mut run: impl FnMut(usize, &FakeAgent) -> Record,
+) {
+    while leader.farm().batches[BATCH].kept() < verdicts {
+        for (nth, agent) in agents.iter_mut().enumerate() {
+            agent.serve(|_| None).inspect(|id| agent.end(*id, run(nth, agent)));
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Each run draws anew, so one that is repeated for its failure would most likely pass.
+#[tokio::test]
+async fn a_failure_of_one_run_in_twenty_is_reported_at_that_rate_whatever_one_host_does() {
+    const RUNS: u32 = 400;
+    for sickness in [Sickness::None, Sickness::Lacks(Outcome::Fail), Sickness::Lacks(Outcome::Pass), Sickness::Slow] {
+        let (stores, rng, mut planted) = (Stores::new(), &mut StdRng::seed_from_u64(1), Vec::new());
+        let mut run = |host: usize, agent: &FakeAgent| match sickness {
+            Sickness::Lacks(outcome) if host == 0 => ran(agent, outcome, "wrong"),
+            Sickness::Slow if host == 0 => ran(agent, Outcome::Fail, "wrong"),
+            _ => {
+                planted.push(rng.random_ratio(1, 20));
+                ran(agent, if planted[planted.len() - 1] { Outcome::Fail } else { Outcome::Pass }, "right")
+            }
+        };
+        let work = async |leader: &Arc<Leader>| {
+            let mut agents = join_all(leader, 12, sickness);
+            let submission = Submission { episodes: vec![episode(PLAIN)], repeat: RUNS, ..Submission::default() };
+            Batches::of(leader).submit(BATCH, submission).await.unwrap();
+            play(leader, &mut agents, RUNS.into(), &mut run).await;
+            let closed = Hosts::of(leader).list().into_iter().filter(|host| host.state == HostState::Closed);
+            (reports(leader).await, Vec::from_iter(closed.map(|host| host.name)))
+        };
+        let (reports, closed) = placing(&stores, work).await;
+        assert_eq!(closed, Vec::from_iter((sickness != Sickness::None).then_some("h0")));
+        assert!(reports.iter().all(|it| it.reason.as_deref() == Some("right") && it.host_notices.is_empty()));
+        // No run on a sound host was repeated.
+        let failed = reports.iter().filter(|report| report.outcome == Outcome::Fail).count();
+        assert_eq!((reports.len(), failed), (planted.len(), planted.iter().filter(|it| **it).count()), "{sickness:?}");
+        assert!(reports.len() == RUNS as usize && (10..=30).contains(&failed));
+        if let Sickness::Lacks(outcome) = sickness {
+            let why = "host h0 lacks /usr/bin/seq, unlike 11 of the 12 hosts; the outcome there was";
+            let kept = format!("{why} {}: wrong", lockstep_api::word(outcome));
+            assert!(reports.iter().any(|report| report.retries == [kept.clone()] && !report.flaky));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_verdict_stands_while_nobody_can_know_and_gets_a_notice_once_its_host_is_found_out() {
+    let stores = Stores::new();
+    let of_two = async |leader: &Arc<Leader>| {
+        let mut agents = join_all(leader, 2, Sickness::Lacks(Outcome::Fail));
+        submit(leader, BATCH, &[PLAIN], None).await;
+        play(leader, &mut agents, 1, |_, agent| ran(agent, Outcome::Fail, "wrong")).await;
+        assert!(Hosts::of(leader).list()[0].doubt.is_some() && state_of(leader, "h0") == HostState::Up);
+        reports(leader).await.remove(0)
+    };
+    let first = placing(&stores, of_two).await;
+    assert!(first.attempts == 1 && first.host_notices[0].contains("cannot tell which is right"), "{first:?}");
+
+    let serve_until = async |leader: &Arc<Leader>, agents: &mut [FakeAgent], state| {
+        let serve = async {
+            while state_of(leader, "h0") != state {
+                for agent in &mut *agents {
+                    agent.serve(|_| None).inspect(|id| agent.end(*id, ran(agent, Outcome::Pass, "")));
+                }
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! { never = leader.keep_judging_hosts() => match never {}, () = serve => {} }
+    };
+    let of_three = async |leader: &Arc<Leader>| {
+        let mut agents = join_all(leader, 3, Sickness::Lacks(Outcome::Fail));
+        submit(leader, "later", &[PLAIN], None).await;
+        serve_until(leader, &mut agents, HostState::Closed).await;
+    };
+    placing(&stores, of_three).await;
+    let successor = async |leader: &Arc<Leader>| {
+        let mut agents = join_all(leader, 3, Sickness::Lacks(Outcome::Fail));
+        assert_eq!(state_of(leader, "h0"), HostState::Closed);
+        agents[0].files.push(SEQ.to_owned());
+        serve_until(leader, &mut agents, HostState::Up).await;
+        reports(leader).await.remove(0)
+    };
+    let mut last = placing(&stores, successor).await;
+    assert!(last.host_notices.pop().unwrap().starts_with("host h0 was closed after this verdict, since it lacks"));
+    assert_eq!(last, first);
+}
+
+#[tokio::test]
+async fn a_new_leader_waits_for_the_hosts_that_could_confirm_a_file() {
+    let stores = Stores::new();
+    let start = async |leader: &Arc<Leader>| {
+        let mut agents = join_all(leader, 3, Sickness::Lacks(Outcome::Fail));
+        submit(leader, BATCH, &[PLAIN], None).await;
+        agents[0].launch().await
+    };
+    let id = placing(&stores, start).await;
+    let finish = async |leader: &Arc<Leader>| {
+        let sick = FakeAgent::join_as(leader, FakeAgent::describe("h0"), vec![(id, PartState::Running)]).unwrap();
+        sick.end(id, ran(&sick, Outcome::Fail, "wrong"));
+        for _ in 0..100 {
+            tokio::task::yield_now().await;
+        }
+        let mut agents = vec![sick, FakeAgent::join(leader, "h1"), FakeAgent::join(leader, "h2")];
+        agents[1..].iter_mut().for_each(|agent| agent.files.push(SEQ.to_owned()));
+        play(leader, &mut agents, 1, |_, agent| ran(agent, Outcome::Pass, "right")).await;
+        reports(leader).await.remove(0)
+    };
+    let report = placing(&stores, finish).await;
+    assert!(report.outcome == Outcome::Pass && report.retries[0].contains("h0 lacks"), "{report:?}");
+}
+
+fn free_stuck_for(leader: &Arc<Leader>, waits: &mut Waits, seconds: u32) {
+    (0..seconds).for_each(|_| Hosts::of(leader).free_stuck_clusters(&mut leader.farm(), waits));
+}
+
+#[tokio::test]
+async fn an_episode_leaves_a_stalled_disk_once_another_host_is_open_and_its_late_verdict_is_not_heard() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut stalled = FakeAgent::join(leader, "stalled");
+        submit(leader, BATCH, &[PLAIN], None).await;
+        let first = stalled.launch().await;
+        stalled.report_health(SPEED, true);
+        free_stuck_for(leader, &mut Waits::new(), 100);
+        assert!(state_of(leader, "stalled") == HostState::Closed && leader.farm().clusters[&first].loss.is_none());
+
+        let mut sound = FakeAgent::join(leader, "sound");
+        free_stuck_for(leader, &mut Waits::new(), 1);
+        let second = sound.launch().await;
+        stalled.report_health(SPEED, false);
+        stalled.end(first, Record::failed(Cause::Exited, "late"));
+        assert_eq!(stalled.next_removal().await, first);
+        sound.end(second, passed(0));
+        reports(leader).await
+    };
+    let [report] = &placing(&Stores::new(), work).await[..] else { panic!("it has two verdicts") };
+    assert!(report.outcome == Outcome::Pass && report.retries == ["host stalled is stuck: its disk has stalled"]);
+}
+
+#[tokio::test]
+async fn a_cancel_a_limit_and_a_deadline_hold_on_a_host_that_ends_nothing() {
+    for (order, has_stalled) in itertools::iproduct!(["cancel", "limit", "deadline"], [true, false]) {
+        let work = async |leader: &Arc<Leader>| {
+            let (mut agent, waits) = (FakeAgent::join(leader, crate::farm::tests::HOST), &mut Waits::new());
+            let id = if order == "deadline" {
+                add_callers(leader).await
+            } else {
+                submit(leader, BATCH, &[PLAIN], None).await;
+                agent.launch().await
+            };
+            agent.report(id, PartState::Running);
+            match order {
+                "cancel" => drop(futures_util::FutureExt::now_or_never(Batches::of(leader).cancel(BATCH))),
+                "limit" => agent.report_overdue(id),
+                _ => {
+                    let drain = DrainRequest { drain: true, deadline_ms: Some(0) };
+                    Hosts::of(leader).set_drain(crate::farm::tests::HOST, drain).unwrap();
+                    let failed = until(|| leader.farm().clusters[&id].loss.is_some());
+                    tokio::select! { never = leader.keep_draining() => match never {}, () = failed => {} }
+                }
+            }
+            until(|| order != "cancel" || leader.farm().clusters[&id].cut_off.is_some()).await;
+            agent.report_health(SPEED, has_stalled);
+            free_stuck_for(leader, waits, if has_stalled { 0 } else { 60 });
+            assert!(!leader.farm().clusters[&id].life.is_closing());
+            free_stuck_for(leader, waits, 1);
+            until(|| !leader.farm().clusters.contains_key(&id)).await;
+            assert_eq!(agent.next_removal().await, id);
+            if order == "cancel" {
+                assert_eq!(reports(leader).await[0].outcome, Outcome::Incomplete);
+            }
+        };
+        placing(&Stores::new(), work).await;
+    }
+}

@@ -1,0 +1,253 @@
+//! Which hosts are closed, going by evidence about the hosts. No run's outcome is ever heard of here.
+//!
+//! A host is closed once most of the farm's hosts have a file that one of its runs looked for in vain, or are over three
+//! times as fast. With fewer on their side nobody can know which is right, so the host stays open and its verdicts say so.
+
+#[cfg(test)]
+mod tests;
+
+use lockstep_api::Report;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Sound hosts differ by a factor of two, and one that is five times slower gives wrong verdicts.
+const TOO_SLOW: f64 = 3.0;
+/// A closed host must do a little better than that, or one at the edge would open and close by turns.
+const STILL_TOO_SLOW: f64 = 2.5;
+/// The longest that a host's slowness takes to be measured and judged.
+const UNNOTICED_S: u64 = 10;
+/// For each host.
+const MOST_FINDINGS: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flaw {
+    Lacks(String),
+    Slow,
+}
+
+/// A host that is not lost.
+pub struct Peer<'a> {
+    pub name: &'a str,
+    /// Only speeds of one build can be compared.
+    pub build: &'a str,
+    /// Zero if it is not known.
+    pub speed: u64,
+}
+
+/// What hosts have said of one path. The others did not answer.
+#[derive(Clone, Debug, Default)]
+pub struct Census {
+    pub have: BTreeSet<String>,
+    pub lack: BTreeSet<String>,
+}
+
+/// How the farm compares with one of its hosts.
+#[derive(Clone, Copy)]
+struct Poll {
+    /// That one included.
+    hosts: usize,
+    better: usize,
+    /// The others that are known to be no better.
+    alike: usize,
+}
+
+impl Poll {
+    fn condemns(self) -> bool {
+        2 * self.better > self.hosts
+    }
+
+    /// Hosts that are away open nothing by their absence.
+    fn acquits(self) -> bool {
+        2 * self.alike > self.hosts - 1
+    }
+
+    /// Follows the name of the host.
+    fn describe(self, flaw: &Flaw) -> String {
+        let Self { hosts, better, .. } = self;
+        match flaw {
+            Flaw::Lacks(path) => format!("lacks {}, unlike {better} of the {hosts} hosts", shortened(path)),
+            Flaw::Slow => format!("has under a third of the speed of {better} of the {hosts} hosts"),
+        }
+    }
+}
+
+/// A guest chose it.
+fn shortened(path: &str) -> String {
+    path[..path.floor_char_boundary(200)].escape_debug().to_string()
+}
+
+/// Why a host is or was closed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    pub flaw: Flaw,
+    /// Follows the name of the host.
+    pub why: String,
+    pub at_s: u64,
+    /// The host's speed, and how many hosts there were.
+    speed: u64,
+    hosts: usize,
+    is_over: bool,
+}
+
+impl Finding {
+    /// Whether it may have swayed a verdict that the host gave before it.
+    fn bears_on(&self, host: &str, report: &Report) -> bool {
+        let Some(ended_at_s) = report.ended_at_s.filter(|ended_at_s| *ended_at_s <= self.at_s) else { return false };
+        match self.flaw {
+            // Otherwise as many hosts were asked for all that the run lacked.
+            Flaw::Lacks(_) => report.compared_hosts < self.hosts || !report.host_notices.is_empty(),
+            Flaw::Slow => {
+                ended_at_s + UNNOTICED_S >= self.at_s
+                    || report.host_speeds.get(host).is_some_and(|speed| *speed < 2 * self.speed)
+            }
+        }
+    }
+}
+
+/// What is wrong with a run's host, in words that follow its name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    Sound,
+    /// It differs from some hosts, and not from enough of them to be closed.
+    Doubted(String),
+    Closed(String),
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// For each host, the oldest first. Only the last can be in force.
+    findings: BTreeMap<String, Vec<Finding>>,
+    /// The open hosts that at least half of the farm is better than.
+    doubts: BTreeMap<String, (Flaw, String)>,
+    /// The hosts whose findings have changed since that was last asked.
+    changed: BTreeSet<String>,
+}
+
+impl Health {
+    pub fn new(findings: BTreeMap<String, Vec<Finding>>) -> Self {
+        Self { findings, ..Self::default() }
+    }
+
+    pub fn why_closed(&self, host: &str) -> Option<&Finding> {
+        self.findings.get(host)?.last().filter(|finding| !finding.is_over)
+    }
+
+    pub fn why_doubted(&self, host: &str) -> Option<&str> {
+        self.doubts.get(host).map(|(_, why)| why.as_str())
+    }
+
+    /// Each host that is closed or doubted for a file, with that file.
+    pub fn lacks(&self) -> Vec<(String, String)> {
+        let closed = self.findings.keys().filter_map(|host| Some((host, &self.why_closed(host)?.flaw)));
+        let all = closed.chain(self.doubts.iter().map(|(host, (flaw, _))| (host, flaw)));
+        let lack = |(host, flaw): (&String, &Flaw)| match flaw {
+            Flaw::Lacks(path) => Some((host.clone(), path.clone())),
+            Flaw::Slow => None,
+        };
+        all.filter_map(lack).collect()
+    }
+
+    /// With the findings that are to be stored of each.
+    pub fn take_changes(&mut self) -> Vec<(String, Vec<Finding>)> {
+        let with_findings = |host: String| (host.clone(), self.findings.get(&host).cloned().unwrap_or_default());
+        std::mem::take(&mut self.changed).into_iter().map(with_findings).collect()
+    }
+
+    /// Judges a host by a file that one of its runs has looked for in vain.
+    pub fn judge_file(&mut self, peers: &[Peer], host: &str, path: &str, census: &Census, now_s: u64) -> Ruling {
+        let others =
+            |said: &BTreeSet<String>| peers.iter().filter(|it| it.name != host && said.contains(it.name)).count();
+        let hosts = peers.len();
+        let poll = match census.have.contains(host) {
+            true => Poll { hosts, better: 0, alike: hosts },
+            false => Poll { hosts, better: others(&census.have), alike: others(&census.lack) },
+        };
+        self.judge(peers, host, Flaw::Lacks(path.to_owned()), poll, now_s)
+    }
+
+    /// Judges every host by its speed, and gives those that others are much faster than.
+    pub fn judge_speeds(&mut self, peers: &[Peer], now_s: u64) -> BTreeMap<String, Ruling> {
+        let mut builds: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
+        peers.iter().for_each(|peer| builds.entry(peer.build).or_default().push(peer.speed));
+        builds.values_mut().for_each(|speeds| speeds.sort_unstable());
+        let mut rulings = BTreeMap::new();
+        for &Peer { name, build, speed } in peers.iter().filter(|peer| peer.speed > 0) {
+            let (speeds, factor) = (&builds[build], self.why_closed(name).map_or(TOO_SLOW, |_| STILL_TOO_SLOW));
+            let unknown = speeds.partition_point(|other| *other == 0);
+            let no_better = speeds.partition_point(|other| *other as f64 <= speed as f64 * factor);
+            let poll = Poll { hosts: speeds.len(), better: speeds.len() - no_better, alike: no_better - unknown - 1 };
+            match self.judge(peers, name, Flaw::Slow, poll, now_s) {
+                Ruling::Sound => {}
+                ruling => _ = rulings.insert(name.to_owned(), ruling),
+            }
+        }
+        rulings
+    }
+
+    fn judge(&mut self, peers: &[Peer], host: &str, flaw: Flaw, poll: Poll, now_s: u64) -> Ruling {
+        if let Some(finding) = self.why_closed(host) {
+            if finding.flaw != flaw || poll.hosts == 0 || !poll.acquits() {
+                return Ruling::Closed(finding.why.clone());
+            }
+            self.reopen(host);
+        }
+        if self.doubts.get(host).is_some_and(|(doubted, _)| *doubted == flaw) {
+            self.doubts.remove(host);
+        }
+        let Some(own) = peers.iter().find(|peer| poll.better > 0 && peer.name == host) else { return Ruling::Sound };
+        let why = poll.describe(&flaw);
+        // Each host may lack something else, and a farm that has closed them all is of no use.
+        let closed = || peers.iter().filter(|peer| self.why_closed(peer.name).is_some()).count();
+        if !poll.condemns() || 2 * (closed() + 1) >= peers.len() {
+            if 2 * poll.better >= poll.hosts {
+                self.doubts.insert(host.to_owned(), (flaw, why.clone()));
+            }
+            return Ruling::Doubted(why);
+        }
+        let findings = self.findings.entry(host.to_owned()).or_default();
+        let (speed, hosts) = (own.speed, peers.len());
+        findings.push(Finding { flaw, why: why.clone(), at_s: now_s, speed, hosts, is_over: false });
+        findings.drain(..findings.len().saturating_sub(MOST_FINDINGS));
+        self.doubts.remove(host);
+        self.changed.insert(host.to_owned());
+        Ruling::Closed(why)
+    }
+
+    /// Why a run must not count that was shown no file at this path, as the run that it grew from had found none.
+    pub fn judge_inherited(peers: &[Peer], path: &str, census: &Census) -> Option<String> {
+        let better = peers.iter().filter(|peer| census.have.contains(peer.name)).count();
+        let poll = Poll { hosts: peers.len(), better, alike: 0 };
+        poll.condemns()
+            .then(|| format!("its trunk ran on a host that {}", poll.describe(&Flaw::Lacks(path.to_owned()))))
+    }
+
+    pub fn reopen(&mut self, host: &str) {
+        self.doubts.remove(host);
+        if let Some(finding) = self.findings.get_mut(host).and_then(|all| all.last_mut()).filter(|it| !it.is_over) {
+            finding.is_over = true;
+            self.changed.insert(host.to_owned());
+        }
+    }
+
+    /// Drops all of the hosts that have left the farm, but for the findings that verdicts since this date may need.
+    pub fn forget(&mut self, is_in_farm: impl Fn(&str) -> bool, before_s: u64) {
+        let gone = Vec::from_iter(self.findings.keys().chain(self.doubts.keys()).filter(|it| !is_in_farm(it)).cloned());
+        gone.iter().for_each(|host| self.reopen(host));
+        self.findings.retain(|host, findings| {
+            if findings.extract_if(.., |finding| finding.is_over && finding.at_s < before_s).count() > 0 {
+                self.changed.insert(host.clone());
+            }
+            !findings.is_empty()
+        });
+    }
+
+    /// Tells in a report of what was found out about its hosts after its verdict.
+    pub fn add_notices(&self, report: &mut Report) {
+        let later = |host: &String| {
+            let finding = self.findings.get(host)?.iter().find(|finding| finding.bears_on(host, report))?;
+            Some(format!("host {host} was closed after this verdict, since it {}", finding.why))
+        };
+        let notices = Vec::from_iter(BTreeSet::from_iter(report.hosts.values()).into_iter().filter_map(later));
+        report.host_notices.extend(notices);
+    }
+}

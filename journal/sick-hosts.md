@@ -1,0 +1,53 @@
+# Hosts that live, and are wrong, slow or stuck
+
+## The problem
+
+At 0ff946fc the farm dealt with whatever died, and kept no account of a host that stayed up. Load tests, run by a model, showed three things:
+
+- One host of twelve lacked a program that a script called, and 90 of 107 sound CI jobs failed. It failed fast, so it always had room.
+- A host under QEMU's emulator got 7 of 7 verdicts wrong, since its guests were charged 36 times as much for their work.
+- A host whose disk was frozen went on sending heartbeats. `cancel`, `real_limit` and a drain's deadline all waited for its word.
+
+## What counts as evidence
+
+| option | why not, or why |
+|---|---|
+| Suspect a host whose runs fail more often, and run its failures again elsewhere | It repeats failures and keeps passes, so a rare bug is reported less often than it happens. A broken change also makes every host a suspect. Not built. |
+| Confirm exit codes 126 and 127 on another host | The same bias, and a script may swallow the code, or skip its check and pass. Not built. |
+| Have hosts compare a digest of all their system folders | Any unrelated package would close a host. Not built. |
+| Ask other hosts for the paths at which a run found nothing | Chosen. The agent has those already for the recording, it needs no outcome, and only differences that a run met count. |
+
+The question is asked for every run before its verdict counts, passes too. A majority decides, so two hosts close nothing: the one that has a file may be the odd one.
+Fewer than half of the hosts can be closed, since each may lack something else. Opening needs a majority too, or a reboot of the sound hosts would open the sick one.
+
+Only programs and libraries were to count at first. But a missing data file or folder gives the same wrong verdict, and telling them apart is a guess. So every path counts but `__pycache__`.
+The cost is that a host of another distribution may be closed for a harmless file. `hosts` names it.
+
+**What is left.** If a run looks for a missing program only once it has failed, the evidence comes only with failures, and that one attempt's failure is repeated. It happens once for each closing,
+and `retries` has the failure. Python finds modules by listing folders, so a missing module leaves no path to ask for. Files with other contents are not compared.
+
+## The probe of speed
+
+Rounds a second, from a release build on a shared EPYC VM under a load of 60 to 120. Each reading is the quickest of 32 samples, and the range is of 40 readings.
+
+| fixed work | on the host | under `qemu-x86_64` |
+|---|---|---|
+| 200 formatted strings into a `BTreeMap` | 26,500 to 48,900 | 2,700 to 5,600 |
+| a chain of calls with a square root | 15,800 to 17,400 | 3,700 to 5,300 |
+| a chain of calls with two multiplications (chosen) | 73,900 to 83,100 | 7,000 to 9,500 |
+
+The first looked most like a real program, and was built first. But the quickest sample does not escape a busy sibling thread, and its factor of 1.85, times two for the hardware, would have closed a sound host.
+The chain leaves the core's units idle, so a sibling costs it 12%. Nineteen spinning processes on the probe's own core changed nothing even for the first, since a sample takes 13 to 30 µs.
+The chain sees a slow clock or an emulator. It does not see a small cache or slow memory.
+
+Charged time against peers' was the other option. It depends on the episode, and failing runs are often the slow ones.
+
+The threshold is three, near the geometric mean of two, which must close nothing, and five, which must.
+
+## The stalled disk
+
+A probe that creates a file and flushes it waits for the journal, and so for other files' data. That can take many seconds on a disk that is only busy, as with large images.
+A write with no flush does not see a stalled device. So the probe overwrites one block and calls `fdatasync`.
+
+A stalled host's episodes leave only if another host is open, since a farm of one host gains nothing by dropping them. One that is past its `real_limit` there is a lost attempt and not `incomplete`: the host spent the time.
+With a frozen file system, four episodes of a second took 15 s, where they had not ended after 100.
