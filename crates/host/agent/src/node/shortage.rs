@@ -1,7 +1,8 @@
 //! Keeps forks' copies from using up the host's memory.
 //!
 //! A copy is admitted on the little that it does not share with its source, and then grows. While memory is short, all
-//! running copies but one stand still. That one ends in time and frees its share. Standing still shows on no clock.
+//! running copies stand still but for one branch, which ends in time and frees its share, and one caller's fork, for which
+//! somebody is waiting. Standing still shows on no clock.
 
 use super::Node;
 use crate::{
@@ -22,31 +23,45 @@ pub const CHECK_EVERY: Duration = Duration::from_millis(100);
 const STOP_FOR: Duration = Duration::from_millis(500);
 const STOP_LEASE_MS: u64 = 5000;
 
-/// The copy that goes on may yet write to all that it shares, so the largest must still fit a second time.
-fn is_short(memory: Memory, largest_copy_bytes: u64) -> bool {
-    memory.free_bytes < memory.reserve_bytes() + largest_copy_bytes
+/// `growth_bytes` is what the copies that go on may yet take.
+fn is_short(memory: Memory, growth_bytes: u64) -> bool {
+    memory.free_bytes < memory.reserve_bytes() + growth_bytes
 }
 
 /// Kept trunks go well before anything has to stand still.
-fn is_crowded(Memory { total_bytes, free_bytes }: Memory, largest_copy_bytes: Option<u64>) -> bool {
-    is_short(Memory { total_bytes, free_bytes: free_bytes / 2 }, largest_copy_bytes.unwrap_or(0))
+fn is_crowded(Memory { total_bytes, free_bytes }: Memory, growth_bytes: u64) -> bool {
+    is_short(Memory { total_bytes, free_bytes: free_bytes / 2 }, growth_bytes)
 }
 
-/// Of copies and whether each is a caller's. A batch's comes first, since a caller's need never end.
-/// All hosts have the same order, so those that share clusters cannot stop them all between them.
-fn spared(copies: impl IntoIterator<Item = (ClusterId, bool)>) -> Option<ClusterId> {
-    copies.into_iter().min_by_key(|(id, is_callers)| (*is_callers, *id)).map(|(id, _)| id)
+struct RunningCopy {
+    id: ClusterId,
+    is_callers: bool,
+    memory_bytes: u64,
+}
+
+/// The batches' copies, and the callers'.
+fn by_kind(copies: &[RunningCopy]) -> [impl Iterator<Item = &RunningCopy>; 2] {
+    [false, true].map(|is_callers| copies.iter().filter(move |copy| copy.is_callers == is_callers))
+}
+
+/// One of each kind. All hosts have the same order, so those that share clusters cannot stop them all between them.
+fn spared(copies: &[RunningCopy]) -> [Option<ClusterId>; 2] {
+    by_kind(copies).map(|kind| kind.map(|copy| copy.id).min())
+}
+
+/// A copy may yet write to all that it shares, and any may be spared next. So the largest of each kind must fit a second time.
+fn growth_bytes(copies: &[RunningCopy]) -> u64 {
+    by_kind(copies).into_iter().filter_map(|kind| kind.map(|copy| copy.memory_bytes).max()).sum()
 }
 
 impl Node {
     pub(super) async fn stop_copies_while_short(&self) -> Infallible {
         loop {
-            let copies = self.copies_to_stop();
-            let largest_bytes = copies.iter().map(|(copy, _)| copy.gauges().memory_bytes.load(Relaxed)).max();
-            if self.keeps_trunks() && is_crowded(memory::measure(), largest_bytes) && self.make_room().await {
+            let (copies, growth_bytes) = self.copies_to_stop();
+            if self.keeps_trunks() && is_crowded(memory::measure(), growth_bytes) && self.make_room().await {
                 continue;
             }
-            let short = largest_bytes.is_some_and(|bytes| is_short(memory::measure(), bytes));
+            let short = !copies.is_empty() && is_short(memory::measure(), growth_bytes);
             let was_short = std::mem::replace(&mut self.state.lock().is_short, short);
             if short && !was_short {
                 tracing::warn!(clusters = copies.len(), "memory is short, so forks take turns");
@@ -59,14 +74,22 @@ impl Node {
         }
     }
 
-    fn copies_to_stop(&self) -> Vec<(Part, BriefStop)> {
+    /// With the room to keep for the others.
+    fn copies_to_stop(&self) -> (Vec<(Part, BriefStop)>, u64) {
         let state = self.state.lock();
         let running = state.parts.iter().filter(|(_, held)| held.is_copy && held.state == PartState::Running);
-        let spared = spared(running.clone().map(|(id, held)| (*id, held.lineage.steered)));
-        running
-            .filter(|(id, _)| Some(**id) != spared)
-            .filter_map(|(_, held)| Some((held.part.clone()?, held.brief_stop.clone())))
-            .collect()
+        let running = running.filter_map(|(id, held)| Some((*id, held, held.part.as_ref()?)));
+        let copies = Vec::from_iter(running.clone().map(|(id, held, part)| RunningCopy {
+            id,
+            is_callers: held.lineage.steered,
+            memory_bytes: part.gauges().memory_bytes.load(Relaxed),
+        }));
+        let spared = spared(&copies);
+        let others = running.filter(|(id, ..)| !spared.contains(&Some(*id)));
+        (
+            others.map(|(_, held, part)| (part.clone(), held.brief_stop.clone())).collect(),
+            if copies.len() > 1 { growth_bytes(&copies) } else { 0 },
+        )
     }
 }
 
@@ -95,12 +118,6 @@ impl BriefStop {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn no_branch_waits_for_a_callers_fork_to_end() {
-        let copies = [(ClusterId(1), true), (ClusterId(3), false), (ClusterId(2), false)];
-        assert_eq!([spared(copies), spared([copies[0]])], [Some(ClusterId(2)), Some(ClusterId(1))]);
-    }
 
     #[test]
     fn copies_stop_while_one_of_them_could_still_rewrite_all_its_memory() {

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: While a host is short of memory, a caller's fork hardly advances until no batch has a running branch there, so an `exec` in it can hang.
-# Needs luck: it rests on real time, since the agent must have seen the shortage by then.
+# Expects: while a host is short of memory, a caller's fork goes on beside a batch's branches.
 # It needs root, to mount a file over one agent's /proc/meminfo. CONTROL=1 leaves the batch out.
 unshare --mount true || exit 2
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
