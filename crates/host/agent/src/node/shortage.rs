@@ -120,6 +120,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_branch_and_a_callers_fork_wait_for_neither_and_each_has_its_room() {
+        let copies = [(1, true, 5), (4, true, 7), (3, false, 30), (2, false, 20)]
+            .map(|(id, is_callers, memory_bytes)| RunningCopy { id: ClusterId(id), is_callers, memory_bytes });
+        assert_eq!((spared(&copies), growth_bytes(&copies)), ([Some(ClusterId(2)), Some(ClusterId(1))], 37));
+        assert_eq!((spared(&copies[..2]), growth_bytes(&copies[..2])), ([None, Some(ClusterId(1))], 7));
+    }
+
+    #[test]
     fn copies_stop_while_one_of_them_could_still_rewrite_all_its_memory() {
         let memory = |free_gib: u64| Memory { total_bytes: 64 << 30, free_bytes: free_gib << 30 };
         assert_eq!([3, 11, 13].map(|free_gib| is_short(memory(free_gib), 8 << 30)), [true, true, false]);
