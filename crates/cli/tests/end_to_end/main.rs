@@ -123,6 +123,7 @@ mod telltales;
 mod tied_batches;
 mod time;
 mod timers;
+mod upgrades;
 mod uploads;
 mod verdicts;
 mod warps;

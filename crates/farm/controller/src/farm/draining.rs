@@ -114,7 +114,7 @@ impl Leader {
             }
             let why = cluster.moves.setback.as_ref().map(|(why, _)| format!(": {why}")).unwrap_or_default();
             let reason = format!("host {name} was drained, and the cluster had not moved by the deadline{why}");
-            self.fail(farm, id, Loss { was_drained: true, ..Loss::new(Cause::LostHost, reason) });
+            self.fail_in_good_order(farm, id, Loss { was_drained: true, ..Loss::new(Cause::LostHost, reason) });
         }
     }
 

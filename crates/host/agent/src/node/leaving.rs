@@ -18,13 +18,18 @@ impl Node {
     /// Returns once the farm needs nothing more of this host, or the notice has run out.
     ///
     /// With no leader or no other host, the whole farm is likely to be stopping, so only an ephemeral agent waits for one.
+    /// Any other then has its deadline come at once, so that its clusters hand in what they have.
     pub async fn leave(&self, notice: Duration) {
         let began = Instant::now();
         let patience = if self.agent.ephemeral { notice } else { PATIENCE_ALONE };
-        let (mut hopeful, deadline) = (began, notice - HANDING_IN.min(notice / 4));
+        let (mut hopeful, mut deadline, mut end) = (began, notice - HANDING_IN.min(notice / 4), notice);
         // Nothing new can come without a link.
         while !self.is_empty_and_unlinked() {
-            let left = (notice.saturating_sub(began.elapsed())).min(patience.saturating_sub(hopeful.elapsed()));
+            if hopeful.elapsed() >= patience && !deadline.is_zero() {
+                let handing_in = if self.state.lock().outbox.is_some() { HANDING_IN } else { Duration::ZERO };
+                (deadline, end) = (Duration::ZERO, end.min(began.elapsed() + handing_in));
+            }
+            let left = end.saturating_sub(began.elapsed());
             if left.is_zero() {
                 return tracing::warn!("the agent stops, though not all its clusters have moved");
             }

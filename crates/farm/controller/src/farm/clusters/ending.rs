@@ -67,7 +67,7 @@ impl Leader {
     }
 
     /// Takes in that a cluster is failing for want of a host, in case somebody waits for the drain of any of its hosts.
-    fn count_unmoved(&self, farm: &mut Farm, id: ClusterId) {
+    pub(super) fn count_unmoved(&self, farm: &mut Farm, id: ClusterId) {
         let is_news = |it: &&mut Cluster| it.loss.is_none() && !it.is_trunk() && !it.moves.is_unmoved;
         let Some(cluster) = farm.clusters.get_mut(&id).filter(is_news) else { return };
         cluster.moves.is_unmoved = true;
