@@ -23,8 +23,11 @@ Fewer than half of the hosts can be closed, since each may lack something else. 
 Only programs and libraries were to count at first. But a missing data file or folder gives the same wrong verdict, and telling them apart is a guess. So every path counts but `__pycache__`.
 The cost is that a host of another distribution may be closed for a harmless file. `hosts` names it.
 
-**What is left.** If a run looks for a missing program only once it has failed, the evidence comes only with failures, and that one attempt's failure is repeated. It happens once for each closing,
-and `retries` has the failure. Python finds modules by listing folders, so a missing module leaves no path to ask for. Files with other contents are not compared.
+Evidence can still depend on the outcome: a script may call `gdb` only once its check has failed. Then only a real failure shows that the host lacks it, and the next attempt would most likely pass.
+The first version left that failure in `retries` alone. Now a pass counts only if it looked for one of the files that the failed attempt lacked, and is `incomplete` otherwise.
+Replaying the first attempt up to its look and going on elsewhere would be exact, but not every run can be replayed, and it was not built.
+
+**What is left.** Python finds modules by listing folders, so a missing module leaves no path to ask for. Files with other contents are not compared.
 
 ## The probe of speed
 

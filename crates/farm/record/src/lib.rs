@@ -14,7 +14,6 @@
 //! | `recording/<part>` | its share of the [`recording`] |
 //! | `episode.json` | the episode as it ran, from part 0 |
 
-mod absent;
 mod assertion;
 pub mod cases;
 mod cause;
@@ -25,6 +24,7 @@ pub mod hang;
 mod histogram;
 pub mod history;
 mod last_words;
+mod lookups;
 mod notches;
 pub mod output;
 pub mod pending;
@@ -37,12 +37,12 @@ mod trail;
 mod unmet;
 pub mod wording;
 
-pub use absent::AbsentFiles;
 pub use assertion::{Assertion, AssertionCount, AssertionKind, AssertionTable};
 pub use cause::Cause;
 pub use counts::WarpCounts;
 pub use histogram::Histogram;
 pub use last_words::{Complaint, without_farewells};
+pub use lookups::{Lookup, Lookups};
 pub use record::{
     Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record,
     Wakeups,

@@ -156,7 +156,7 @@ pub struct Record {
     /// Of one part that has ended. The leader takes them out.
     #[serde(default)]
     #[cfg_attr(feature = "openapi", schema(ignore, value_type = Object))]
-    pub absent_files: crate::AbsentFiles,
+    pub lookups: crate::Lookups,
 }
 
 /// Where the real time went, summed over the cluster's hosts.

@@ -67,7 +67,7 @@ impl PartRunner {
             ending = error.into();
         }
         record.first_unchecked = first_unchecked;
-        record.absent_files = books.recorder.absent_files();
+        record.lookups = books.recorder.lookups();
         record.unmet_needs = Some(books.world.unmet_needs());
         record.pending = pending.filter(|_| ending.outcome != Outcome::ClusterFailed);
         record.culprit = ending.culprit.map(|index| books.world.plan.names[usize::from(index)].clone());

@@ -191,6 +191,7 @@ impl Leader {
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
             let loss = loss.map(|loss| Loss { hosts: cluster.hosts(), wall: cluster.placed.elapsed(), ..loss });
             let Some(lost) = Batches::of(self).judge(farm, &batch, slot, id, loss, &mut record) else { return };
+            farm.clusters[&id].weigh_lost_failures(&lost, &mut record);
             retries = lost;
             let episode = farm.queue_mut(&batch).and_then(|queue| queue.open(slot)).map(|open| &open.job.episode);
             if let Some(episode) = episode {

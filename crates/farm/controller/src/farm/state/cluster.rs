@@ -113,6 +113,8 @@ pub struct Cluster {
     /// A part has had leave to hand in by a route that the leader cannot cut.
     pub may_write_late: bool,
     pub loss: Option<Loss>,
+    /// Once it is closing, those of each part that has ended, with its host.
+    pub lookups: Vec<(String, lockstep_record::Lookups)>,
     /// For its report: what was in doubt about its hosts as it ended.
     pub host_notices: Vec<String>,
     pub owner: Option<Owner>,
@@ -152,6 +154,7 @@ impl Cluster {
             life: Life::OnHosts,
             may_write_late: false,
             loss: None,
+            lookups: Vec::new(),
             host_notices: Vec::new(),
             owner: None,
             cut_off: None,

@@ -213,12 +213,11 @@ impl Health {
         Ruling::Closed(why)
     }
 
-    /// Why a run must not count that was shown no file at this path, as the run that it grew from had found none.
-    pub fn judge_inherited(peers: &[Peer], path: &str, census: &Census) -> Option<String> {
+    /// Set if most hosts have a file, with what is then said of any host that lacks it.
+    pub fn why_needed(peers: &[Peer], path: &str, census: &Census) -> Option<String> {
         let better = peers.iter().filter(|peer| census.have.contains(peer.name)).count();
         let poll = Poll { hosts: peers.len(), better, alike: 0 };
-        poll.condemns()
-            .then(|| format!("its trunk ran on a host that {}", poll.describe(&Flaw::Lacks(path.to_owned()))))
+        poll.condemns().then(|| poll.describe(&Flaw::Lacks(path.to_owned())))
     }
 
     pub fn reopen(&mut self, host: &str) {

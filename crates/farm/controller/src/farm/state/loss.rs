@@ -24,6 +24,9 @@ pub struct Loss {
     /// It ran on a host that has been closed, or grew from a trunk that did.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub of_sick_host: bool,
+    /// If it failed there, the files that it lacked and most hosts have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_without: Vec<String>,
     /// Where the attempt ran.
     #[serde(default)]
     pub hosts: Vec<String>,
@@ -54,6 +57,7 @@ impl Loss {
             would_fit: false,
             was_drained: false,
             of_sick_host: false,
+            failed_without: Vec::new(),
             hosts: Vec::new(),
             wall: Duration::ZERO,
             outgrew: false,

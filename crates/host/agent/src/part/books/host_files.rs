@@ -10,7 +10,7 @@ use crate::{
 };
 use lockstep_device::{Look, NEVER, layout::is_carried};
 use lockstep_record::{
-    AbsentFiles,
+    Lookup, Lookups,
     recording::{Barred, BaseEntry, Piece},
 };
 use rayon::prelude::*;
@@ -162,9 +162,12 @@ impl HostFiles {
         changed.map_or(Ok(()), |path| Err(format!("{} has changed on its host", as_path(path).display())))
     }
 
-    pub fn absent(&self) -> AbsentFiles {
-        let absent = self.seen.iter().filter(|(_, seen)| matches!(seen.first, Some((None, _))));
-        AbsentFiles::new(absent.map(|(path, _)| (&path[..], self.stand_ins.contains_key(path))))
+    pub fn lookups(&self) -> Lookups {
+        Lookups::new(self.seen.iter().map(|(path, seen)| match seen.first {
+            Some((None, _)) if self.stand_ins.contains_key(path) => (&path[..], Lookup::Hidden),
+            Some((None, _)) => (&path[..], Lookup::Absent),
+            _ => (&path[..], Lookup::Found),
+        }))
     }
 
     /// Puts them in a recording, and says what keeps that from being followed.

@@ -140,8 +140,8 @@ impl Recorder {
         self.files.base.clone()
     }
 
-    pub fn absent_files(&self) -> lockstep_record::AbsentFiles {
-        self.files.absent()
+    pub fn lookups(&self) -> lockstep_record::Lookups {
+        self.files.lookups()
     }
 
     /// What each copy of it takes of the agent's memory.

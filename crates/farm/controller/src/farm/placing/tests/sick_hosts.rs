@@ -3,7 +3,7 @@
 use super::*;
 use crate::farm::{hosts::stuck::Waits, tests::add_callers};
 use lockstep_api::{DrainRequest, HostState};
-use lockstep_record::AbsentFiles;
+use lockstep_record::{Lookup, Lookups};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const SEQ: &str = "/usr/bin/seq";
@@ -34,9 +34,9 @@ fn join_all(leader: &Arc<Leader>, hosts: usize, sickness: Sickness) -> Vec<FakeA
 
 /// A run that has looked for `seq`, and for a file that no host has.
 fn ran(agent: &FakeAgent, outcome: Outcome, reason: &str) -> Record {
-    let paths = ["/usr/local/bin/seq", SEQ].into_iter().filter(|path| !agent.files.iter().any(|own| own == path));
-    let absent_files = AbsentFiles::new(paths.map(|path| (path.as_bytes(), false)));
-    Record { outcome: Some(outcome), reason: Some(reason.to_owned()), absent_files, ..Record::default() }
+    let lookup = |path| if agent.files.iter().any(|own| own == path) { Lookup::Found } else { Lookup::Absent };
+    let lookups = Lookups::new(["/usr/local/bin/seq", SEQ].map(|path| (path.as_bytes(), lookup(path))));
+    Record { outcome: Some(outcome), reason: Some(reason.to_owned()), lookups, ..Record::default() }
 }
 
 /// Serves until the batch has so many verdicts.
@@ -155,6 +155,20 @@ async fn a_new_leader_waits_for_the_hosts_that_could_confirm_a_file() {
     };
     let report = placing(&stores, finish).await;
     assert!(report.outcome == Outcome::Pass && report.retries[0].contains("h0 lacks"), "{report:?}");
+}
+
+#[tokio::test]
+async fn a_failure_that_looked_for_a_missing_file_is_not_hidden_by_a_pass_that_never_does() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut agents = join_all(leader, 3, Sickness::Lacks(Outcome::Fail));
+        submit(leader, BATCH, &[PLAIN], None).await;
+        play(leader, &mut agents, 1, |host, it| if host == 0 { ran(it, Outcome::Fail, "real") } else { passed(0) })
+            .await;
+        reports(leader).await.remove(0)
+    };
+    let Report { outcome, reason, retries, .. } = placing(&Stores::new(), work).await;
+    assert!(outcome == Outcome::Incomplete && reason.unwrap().ends_with("the failure may be real"));
+    assert!(retries[0].ends_with("fail: real"));
 }
 
 fn free_stuck_for(leader: &Arc<Leader>, waits: &mut Waits, seconds: u32) {

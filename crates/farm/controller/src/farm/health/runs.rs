@@ -1,0 +1,142 @@
+//! Judging a run's hosts before its verdict counts.
+//!
+//! That is done for every run, whatever its outcome, so running one again favours no outcome.
+
+use super::{is_replay, loss, peers};
+use crate::farm::{
+    leader::{Leader, date},
+    state::{Censuses, Cluster, Farm, Health, Loss, Origin, Ruling, Standing},
+};
+use itertools::Itertools;
+use lockstep_api::{Cause, ClusterId, Outcome, Record, Report, link::PartState, word};
+use lockstep_record::Lookups;
+use std::sync::Arc;
+
+/// Of the files that one attempt lacked and most hosts have, its loss keeps this many.
+const MOST_LACKS: usize = 8;
+
+type Then = fn(&Arc<Leader>, &mut Farm, ClusterId);
+
+impl Leader {
+    /// Judges the hosts of a cluster whose parts have all ended, and then goes on, at once if no host need be asked.
+    pub(in crate::farm) fn examine(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, then: Then) {
+        let Some(cluster) = farm.clusters.get_mut(&id) else { return };
+        for part in &mut cluster.parts {
+            if let Standing::Held(PartState::Ended(record, _)) = &mut part.standing {
+                cluster.lookups.push((part.host.clone(), std::mem::take(&mut record.lookups)));
+            }
+        }
+        if cluster.loss.is_some() || is_replay(cluster) || farm.hosts.len() < 2 {
+            return then(self, farm, id);
+        }
+        let (mut known, mut unknown, lately) = (Censuses::new(), Vec::new(), farm.evidence.fresh());
+        for path in cluster.lookups.iter().flat_map(|(_, lookups)| lookups.lacked()) {
+            match lately.get(path) {
+                Some(census) if census.have.is_empty() => {}
+                Some(census) => _ = known.insert(path.clone(), census.clone()),
+                None => unknown.push(path.clone()),
+            }
+        }
+        if unknown.is_empty() {
+            self.judge_run(farm, id, &known);
+            return then(self, farm, id);
+        }
+        let (leader, host) = (self.clone(), cluster.parts[0].host.clone());
+        self.spawn(async move {
+            known.extend(leader.survey(unknown, &host).await.into_iter().filter(|(_, census)| !census.have.is_empty()));
+            let farm = &mut *leader.farm();
+            leader.judge_run(farm, id, &known);
+            then(&leader, farm, id);
+        });
+    }
+
+    /// Makes a batch's run a lost attempt if one of its hosts is closed, and otherwise notes what is in doubt. `elsewhere`
+    /// has the files that it lacked and some host has.
+    fn judge_run(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, elsewhere: &Censuses) {
+        let follows_earlier_run = !elsewhere.is_empty() && farm.follows_earlier_run(id);
+        let Some(cluster) = farm.clusters.get(&id) else { return };
+        let (mut rulings, mut lacks) = (Vec::new(), Vec::new());
+        for (host, lookups) in cluster.lookups.iter().filter(|_| !elsewhere.is_empty()) {
+            let peers = peers(&*farm.hosts);
+            for (path, census) in lookups.absent.iter().filter_map(|path| elsewhere.get_key_value(path)) {
+                rulings.push((host, farm.health.judge_file(&peers, host, path, census, date().as_secs())));
+            }
+            for (path, census) in lookups.lacked().filter_map(|path| elsewhere.get_key_value(path)) {
+                let is_hidden = !follows_earlier_run && lookups.hidden.contains(path);
+                lacks.extend(Health::why_needed(&peers, path, census).map(|why| (path.clone(), why, is_hidden)));
+            }
+        }
+        let hosts = || cluster.parts.iter().map(|part| &part.host);
+        rulings.extend(hosts().filter_map(|host| Some((host, farm.evidence.slow.get(host)?.clone()))));
+        let closed = hosts().find_map(|host| Some(format!("host {host} {}", farm.health.why_closed(host)?.why)));
+        let inherited = lacks.iter().find(|(.., is_hidden)| *is_hidden);
+        let inherited = inherited.map(|(_, why, _)| format!("its trunk ran on a host that {why}"));
+        let spoils_trunk = inherited.is_some() || cluster.is_trunk() && cluster.horizon_ns.is_none();
+        match (closed.or(inherited), cluster.origin.clone()) {
+            (None, _) => {
+                let notices = doubts(rulings);
+                farm.clusters.modify(id, |cluster| cluster.host_notices = notices);
+            }
+            (Some(reason), Origin::Caller { .. }) => {
+                let notice = format!("{reason}, so this verdict may be wrong");
+                farm.clusters.modify(id, |cluster| cluster.host_notices = vec![notice]);
+            }
+            (Some(reason), Origin::Batch { batch, slot }) => {
+                let lacks = lacks.into_iter().map(|(path, ..)| path).take(MOST_LACKS).collect();
+                farm.clusters.modify(id, |cluster| cluster.loss = Some(loss_with_outcome(cluster, &reason, lacks)));
+                if spoils_trunk {
+                    self.give_up_trunk(farm, &batch, slot, &reason);
+                }
+            }
+        }
+        self.act_on_findings(farm);
+    }
+}
+
+/// A notice for each host that is in doubt.
+fn doubts(rulings: Vec<(&String, Ruling)>) -> Vec<String> {
+    let doubts = rulings
+        .into_iter()
+        .filter_map(|(host, it)| if let Ruling::Doubted(why) = it { Some((host, why)) } else { None });
+    let notice =
+        |(host, why)| format!("host {host} {why}; the farm cannot tell which is right, so this verdict stands");
+    doubts.unique_by(|(host, _)| *host).map(notice).collect()
+}
+
+/// What the report of the next attempt keeps of this one.
+fn loss_with_outcome(cluster: &Cluster, why: &str, lacks: Vec<String>) -> Loss {
+    let Record { outcome, reason, .. } = Record::merge(cluster.records().cloned());
+    let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
+    let failed_without = if matches!(outcome, Some(Outcome::Fail | Outcome::Timeout)) { lacks } else { Vec::new() };
+    Loss { failed_without, ..loss(format!("{why}; the outcome there was {}{reason}", word(outcome))) }
+}
+
+impl Cluster {
+    /// A run may look for a missing file only once it has failed, as for a debugger. So a failure that was given up with
+    /// its host is explained only by a run that needs one of the same files, and any other is no pass.
+    pub(in crate::farm) fn weigh_lost_failures(&self, losses: &[Loss], record: &mut Record) {
+        let is_used = |path: &String| self.lookups.iter().any(|(_, lookups): &(_, Lookups)| lookups.has(path));
+        let unexplained = losses.iter().map(|loss| &loss.failed_without).filter(|paths| !paths.iter().any(is_used));
+        if let Some(path) = unexplained.flatten().next().filter(|_| record.outcome.is_some_and(Outcome::is_clean)) {
+            let why = "this one passed and never looked for that, so the failure may be real";
+            let path = path.escape_debug();
+            record.end(Cause::Unchecked, format_args!("an earlier attempt failed on a host that lacks {path}; {why}"));
+        }
+    }
+}
+
+impl Farm {
+    /// Whether its job is to go on from a run that already has its verdict, as in a search, with the files that that saw.
+    fn follows_earlier_run(&mut self, id: ClusterId) -> bool {
+        self.job_of(id).is_none_or(|open| open.job.ancestor.is_some() || open.job.episode.follow.is_some())
+    }
+
+    /// Puts in a cluster's report what is known of its hosts as it ends.
+    pub(in crate::farm) fn describe_hosts(&self, id: ClusterId, report: &mut Report) {
+        let cluster = &self.clusters[&id];
+        let speed = |name: String| Some(self.hosts.get(&name)?.load.speed).filter(|it| *it > 0).map(|it| (name, it));
+        report.host_speeds = cluster.hosts().into_iter().filter_map(speed).collect();
+        report.host_notices.clone_from(&cluster.host_notices);
+        (report.ended_at_s, report.compared_hosts) = (Some(date().as_secs()), self.evidence.heard_hosts);
+    }
+}
