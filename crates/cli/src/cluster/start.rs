@@ -24,6 +24,7 @@ pub async fn start(
         if !episode.branches.is_empty() && !printer.json {
             printer.notice("this is the episode's trunk, with no branch's faults; --branch NAME starts a branch");
         }
+        crate::run::toolchain::compare_with_shell(std::slice::from_ref(&episode), printer);
         printer.left_out(&written::left_out_by(&client, []).upload(std::slice::from_mut(&mut episode)).await?);
         return Ok(client.start(&StartRequest { episode, snapshots: Vec::new(), until_ns, owner, fresh }).await?);
     }

@@ -20,6 +20,7 @@ mod replay;
 mod save;
 mod search;
 mod summary;
+pub mod toolchain;
 mod uploads;
 mod why;
 pub mod written;
@@ -228,6 +229,7 @@ impl Run {
             fail_fast: self.fail_fast,
             ..Submission::default()
         };
+        toolchain::compare_with_shell(&submission.episodes, printer);
         let own = [Some(&*destination.out), self.results.junit.path.as_deref()];
         let uploader = written::left_out_by(client, own.into_iter().flatten());
         printer.left_out(&interrupt.or(uploader.upload(&mut submission.episodes).err_into()).await?);

@@ -109,3 +109,19 @@ fn a_folder_that_is_linked_for_its_parts_is_skipped_and_nested_links_count_once(
     scratch.shell("ln -s ../parts s/parts; ln -s ../lib/sub s/a; ln -s ../lib s/b");
     assert_eq!(names(scratch.lockstep(&["check", "--json", "s"])), ["b.sub.c", "z"]);
 }
+
+#[test]
+fn a_member_that_does_not_get_the_shells_program_has_a_notice() {
+    let mut scratch = Scratch::new();
+    scratch.shell("mkdir venv && ln -s /usr/bin/true venv/true");
+    let venv = scratch.path("venv").display().to_string();
+    for (path, program, has_notice) in
+        [(&*venv, "true", true), (&venv, "/usr/bin/true", false), ("/bin", "true", false)]
+    {
+        scratch.set_env("PATH", &format!("{path}:/usr/bin"));
+        let episode = crate::support::members::verdict_member("m", &[program]);
+        let said = scratch.run(&episode, &[]).exits(0).stderr;
+        let notice = format!("m runs /usr/bin/true, where your shell would run {venv}/true");
+        assert_eq!((said.contains(&notice), said.contains("your shell")), (has_notice, has_notice), "{said}");
+    }
+}

@@ -194,6 +194,7 @@ impl Shared {
         if let Some(folder) = results {
             interrupt.or(client.upload_replay(folder.path(), &mut episodes[0]).err_into()).await?;
         }
+        super::toolchain::compare_with_shell(&episodes, printer);
         let own = findings::FILES.map(|name| destination.out.join(name));
         let uploader = super::written::left_out_by(client, own.iter().chain([&destination.out]).map(PathBuf::as_path));
         printer.left_out(&interrupt.or(uploader.upload(&mut episodes).err_into()).await?);
