@@ -183,3 +183,17 @@ fn a_branchs_reboot_keeps_its_trunk_going() {
     let faults = "fault = [{at = '7s', shutdown = 'v'}]\nbranch = [{name = 'b', fault = [{at = '15s', reboot = 'v'}]}]";
     Scratch::new().run(&format!("{faults}\n{}", verdict_member("v", &["sleep", "20"])), &[]).ok();
 }
+
+#[test]
+fn a_process_that_shuts_down_first_has_the_others_to_itself_within_the_grace() {
+    let init = r#"say() { echo $1 $(date +%s); }
+(trap 'say child; exit' TERM; sleep 999 & wait) &
+trap 'say init; sleep 3; exit' TERM; echo > /run/lockstep/shutdown-first; wait"#;
+    let killed = "its shutdown killed `sh`, which had outlasted the `grace`";
+    for (grace, lines, notice) in [("5s", "init 5\nchild 8\n", ""), ("2s", "init 5\n", killed)] {
+        let planned = faults(&[(5, &format!("shutdown = 'db'\ngrace = '{grace}'"))]);
+        let scratch = Scratch::new();
+        scratch.run(&format!("{FREE}{}{}{planned}", judge(20), member("db", &["sh", "-c", init])), &[]).exits(0);
+        assert_eq!((&*scratch.stdout("episode", "db"), &*scratch.notice_lines("episode")), (lines, notice));
+    }
+}

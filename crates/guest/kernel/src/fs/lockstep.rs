@@ -199,7 +199,9 @@ pub struct Files;
 
 impl Generator for Files {
     fn names(&self) -> Vec<Name> {
-        ["assertions", "branch", "exec", "fault", "lockstep_guest.py"].map(|name| name.as_bytes().into()).into()
+        ["assertions", "branch", "exec", "fault", "lockstep_guest.py", "shutdown-first"]
+            .map(|name| name.as_bytes().into())
+            .into()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
@@ -220,6 +222,7 @@ impl Generator for Files {
                 Some(file.closed_by(move |is_told| closing.close(is_told)).entry())
             }
             b"lockstep_guest.py" => Some(text(|| Ok(DRIVER_LIBRARY.into()))),
+            b"shutdown-first" => Some(empty.writable(|_| machine::let_caller_shut_down_first()).entry()),
             _ => None,
         }
     }

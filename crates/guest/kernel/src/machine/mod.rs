@@ -34,6 +34,6 @@ pub use requests::{
     are_reads_sound, await_flush, await_turn, note_disk_use, note_shared_use, read_disk, start_flush, write_disk,
 };
 pub use service::{is_waiting, set_sysctls, tell};
-pub use shutdown::{CALLS, fence, sysrq_trigger};
+pub use shutdown::{CALLS, fence, let_caller_shut_down_first, sysrq_trigger};
 pub use signal_faults::{Sender, note_end, note_going_on};
 pub use turn::run;

@@ -39,6 +39,17 @@ static STAGE: Global<Cell<Stage>> = Global::new(Cell::new(Stage::Off));
 /// That of a container which is being stopped.
 static STOP_SIGNAL: Global<Cell<Option<u32>>> = Global::new(Cell::new(None));
 
+/// The process that stops the others in its own order, as an init system does.
+static FIRST: Global<RefCell<Weak<Process>>> = Global::new(RefCell::new(Weak::new()));
+
+/// A write to `/run/lockstep/shutdown-first`.
+pub fn let_caller_shut_down_first() -> Result<()> {
+    let thread = process::current();
+    thread.credentials().require(CAP_SYS_BOOT)?;
+    FIRST.replace(Rc::downgrade(&thread.process));
+    Ok(())
+}
+
 pub(super) fn note_power(is_on: bool) {
     STAGE.set(if is_on { Stage::Running } else { Stage::Off });
     STOP_SIGNAL.take();
@@ -60,11 +71,14 @@ pub(super) fn order(grace_ns: u64) {
     match STAGE.get() {
         Stage::Running => {
             STAGE.set(Stage::ShuttingDown);
-            match power::boot().service.stop_signal {
-                Some(signal) => stop_container(signal.into()),
-                None => terminate_all(),
-            }
-            sched::spawn(TaskKind::Service, move || finish(deadline_ns, false));
+            let first = match power::boot().service.stop_signal {
+                Some(signal) => {
+                    stop_container(signal.into());
+                    None
+                }
+                None => terminate_first(),
+            };
+            sched::spawn(TaskKind::Service, move || finish(first, deadline_ns, false));
         }
         Stage::Asked => {
             STAGE.set(Stage::ShuttingDown);
@@ -84,14 +98,20 @@ pub(super) fn ask(reboots: bool) {
     let heeded_ns = deadline_after(entropy::below(HEEDING_NS));
     sched::spawn(TaskKind::Service, move || {
         if requests::sleep_until(heeded_ns).is_ok() {
-            terminate_all();
-            finish(deadline_after(OWN_GRACE_NS), reboots);
+            finish(terminate_first(), deadline_after(OWN_GRACE_NS), reboots);
         }
     });
 }
 
-fn terminate_all() {
-    for process in process::all() {
+/// Asks the process that goes first to end, and gives it. With none, it asks all.
+fn terminate_first() -> Option<Rc<Process>> {
+    let first = FIRST.take().upgrade().filter(|first| first.is_alive());
+    terminate(first.clone().map_or_else(process::all, |first| vec![first]));
+    first
+}
+
+fn terminate(processes: Vec<Rc<Process>>) {
+    for process in processes {
         send(&process, SIGTERM);
         send(&process, SIGCONT);
     }
@@ -125,7 +145,10 @@ fn end_all_by(deadline_ns: u64) {
 }
 
 /// Does as the last stage of an init system's shutdown does.
-fn finish(deadline_ns: u64, reboots: bool) {
+fn finish(first: Option<Rc<Process>>, deadline_ns: u64, reboots: bool) {
+    if first.is_some_and(|first| first.ends_by(deadline_ns)) {
+        terminate(process::all());
+    }
     end_all_by(deadline_ns);
     if power::is_on() {
         outbox::send(&FromGuest::Stopped { at_ns: clock::now() });
