@@ -84,6 +84,10 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Enforcing NetworkPolicy](network-policies.md)
 - [Netfilter](netfilter.md)
 - [The kubeadm example](kubeadm.md)
+- [A Kubernetes cluster as one table](kubernetes-table.md)
+- [A node as an image](kubernetes-node-image.md)
+- [A node that shuts down in order](graceful-node-shutdown.md)
+- [What the Kubernetes table still lacks](kubernetes-next.md)
 - [The stock cluster's images come unpacked](unpacked-images.md)
 - [Following log files, and signalling processes](following-and-signalling.md)
 

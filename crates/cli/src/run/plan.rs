@@ -118,7 +118,8 @@ impl Overrides {
         let mut loader = Loader::new(programs, &self.set)
             .with_duration(self.duration)
             .with_verdicts(&self.verdict)
-            .with_compose(lockstep_compose::read, project);
+            .with_compose(lockstep_compose::read, project)
+            .with_kubernetes(lockstep_kubernetes::expand);
         move |Input { path, prefix }| {
             let episode = loader.load(path).map_err(|error| match is_saved_cluster(path) {
                 true => Failure::bad_path(path)("it is a saved cluster\n help: give it to `lockstep start`"),

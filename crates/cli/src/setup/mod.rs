@@ -21,6 +21,7 @@ use std::{
 
 /// It needs only programs that every Debian system has.
 const FIRST_EPISODE: &str = include_str!("first.toml");
+const FIRST_CLUSTER: &str = include_str!("kubernetes.toml");
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -28,6 +29,20 @@ pub enum Command {
     Init {
         #[arg(default_value = "episode.toml")]
         file: PathBuf,
+        /// Write one that tests a Kubernetes cluster
+        #[arg(long)]
+        kubernetes: bool,
+    },
+    /// Build the image of a Kubernetes node, for `node_image`. It needs apt and micromamba, and no root
+    NodeImage {
+        /// The archive to write
+        file: PathBuf,
+        /// The release of Kubernetes
+        #[arg(long, value_name = "VERSION", default_value = lockstep_kubernetes::DEFAULT_VERSION)]
+        kubernetes: String,
+        /// A folder of your own builds, such as kubelet or kube-apiserver, which take the places of the packaged ones
+        #[arg(long, value_name = "DIR")]
+        programs: Option<PathBuf>,
     },
     /// Check episode files without running them. With --json, print them as the API takes them
     Check {
@@ -56,7 +71,17 @@ pub enum Command {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Init { file } => init(&file, printer)?,
+            Self::Init { file, kubernetes } => {
+                init(&file, if kubernetes { FIRST_CLUSTER } else { FIRST_EPISODE }, printer)?
+            }
+            Self::NodeImage { file, kubernetes, programs } => {
+                let built = lockstep_kubernetes::build_node_image(&kubernetes, programs.as_deref(), &file, &|news| {
+                    eprintln!("{news}")
+                });
+                built.map_err(|error| Exit::BAD_INPUT.because(error))?;
+                let name = file.to_string_lossy();
+                printer.value(&json!({ "file": name }), || format!("Wrote {name}"))?;
+            }
             Self::Check { inputs, remote, overrides } => {
                 let mut load = overrides.loader(if remote { Programs::OnTheFarm } else { Programs::OnThisMachine });
                 for file in inputs.find(printer)? {
@@ -94,11 +119,9 @@ impl Command {
     }
 }
 
-fn init(path: &Path, printer: Printer) -> Result<()> {
+fn init(path: &Path, text: &str, printer: Printer) -> Result<()> {
     let path = if path.is_dir() { &path.join("episode.toml") } else { path };
-    File::create_new(path)
-        .and_then(|mut file| file.write_all(FIRST_EPISODE.as_bytes()))
-        .map_err(Failure::bad_path(path))?;
+    File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes())).map_err(Failure::bad_path(path))?;
     let name = path.to_string_lossy();
     let typed = crate::print::shell_word(&name);
     printer.value(&json!({ "file": name }), || format!("Wrote {name}. Run it with: lockstep run {typed}"))

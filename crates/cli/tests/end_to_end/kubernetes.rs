@@ -70,3 +70,40 @@ fn a_kubeadm_cluster_pulls_from_its_registry_and_a_go_test_hits_its_pods() {
     scratch.lockstep(&["run", "go-test.toml", "--fresh"]).exits(0);
     assert_eq!(scratch.stdout("go-test", "driver").matches("--- PASS").count(), 6);
 }
+
+#[test]
+fn the_table_gives_a_cluster_whose_boot_is_shared_and_kept_and_whose_runs_replay() {
+    let scratch = Scratch::new();
+    scratch.shell(&format!(
+        r#"cp -r {episodes:?} project
+        mkdir -p images root/bin && cp /bin/busybox root/bin && install -d -m 1777 root/tmp
+        for applet in $(busybox --list); do [ -e "root/bin/$applet" ] || ln -s busybox "root/bin/$applet"; done
+        {make:?} busybox:local root '["sh"]' > images/busybox.tar
+        {make:?} registry.example/acme/shop:dev root '["true"]' > images/shop.tar"#,
+        episodes = repository("crates/cli/tests/kubernetes"),
+        make = repository("examples/kubernetes/make-image.sh"),
+    ));
+    let run = |path: &str| scratch.lockstep(&["run", path, "--images", "images"]);
+    let first = run("project").exits(0);
+    assert!(first.stderr.contains("Building the image of a Kubernetes"), "{}", first.stderr);
+    assert!(first.stdout.contains("4 passed") && first.stdout.contains("from 1 boot"), "{}", first.stdout);
+    assert_eq!(scratch.stdout("watch", "test"), "0 of 30 watches were broken\n");
+    assert!(scratch.read("out/shop/test.stderr").contains(r#"Is "registry.example/acme/lost:dev" in `images`"#));
+    let boot = scratch.report("shop")["boot"].clone();
+    assert!(!boot.is_null());
+
+    scratch.lockstep(&["replay", "out/shop", "--out", "again"]).exits(0);
+    for log in ["test.stderr", "kind-control-plane.stderr", "kind-worker.stderr"] {
+        let [first, second] = ["out", "again"].map(|run| scratch.read(&format!("{run}/shop/{log}")));
+        assert!(first == second, "{log} differs");
+    }
+
+    // An edit of the chart and of the test takes effect, and costs no boot.
+    scratch.shell("sed -i 's/{{ .Values.greeting }}/edited/' project/chart/templates/shop.yaml");
+    scratch
+        .write("project/shop.sh", "#!/bin/sh\nkubectl exec --namespace shop shop-0 -- cat /data/index.html\nexit 7\n");
+    let second = run("project/shop.toml").exits(1);
+    assert!(second.stdout.contains("test exited with 7") && !second.stderr.contains("Building"), "{}", second.stdout);
+    assert!(scratch.stdout("shop", "test").ends_with("\nedited\n"));
+    assert_eq!(scratch.report("shop")["boot"], boot);
+}

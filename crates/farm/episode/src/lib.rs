@@ -3,6 +3,7 @@
 //! An [`Episode`] is the resolved form that the farm stores and runs: members are expanded, faults name members by
 //! index, and times are nanoseconds of cluster time. [`load`] makes one from an episode file.
 
+mod credentials;
 mod expansion;
 mod fault;
 mod file;
@@ -24,14 +25,16 @@ mod upgrade;
 mod validate;
 mod zones;
 
+pub use credentials::may_hold_credential;
 pub use expansion::Expansion;
 pub use fault::{
     Action, Clock, Condition, Corrupt, Disk, Fault, FaultLine, InForce, Link, Partition, Shutdown, Signalling,
     Throttle, Wipe,
 };
 pub use file::{
-    ComposeProject, ComposeReader, ComposeServices, FaultError, FileError, Loader, Programs, included_parts,
-    is_compose_file, is_other_toml, json_schema, load, parse,
+    ComposeProject, ComposeReader, ComposeServices, FaultError, FileError, InstallAction, InstallStep, Kubernetes,
+    KubernetesMembers, KubernetesReader, Loader, Programs, included_parts, is_compose_file, is_other_toml, json_schema,
+    load, parse,
 };
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,

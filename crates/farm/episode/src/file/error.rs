@@ -95,9 +95,10 @@ impl Problem {
     }
 }
 
-/// Finds a table in an array of tables, at any depth.
+/// Finds a table, which may be in an array of tables at any depth.
 fn table_at<'a, 'text>(parent: &'a DeTable<'text>, span: &Range<usize>) -> Option<&'a DeTable<'text>> {
-    let mut items = parent.values().filter_map(|value| value.get_ref().as_array()).flat_map(|array| array.iter());
+    let items = parent.values().filter_map(|value| value.get_ref().as_array()).flat_map(|array| array.iter());
+    let mut items = items.chain(parent.values());
     items.find_map(|item| match item.get_ref() {
         DeValue::Table(table) if item.span() == *span => Some(table),
         DeValue::Table(table) => table_at(table, span),

@@ -72,7 +72,7 @@ fn count_of(table: &MemberTable, vars: &Vars) -> Result<u16, Invalid> {
     count.trim().parse().map_err(|_| Invalid::new("count", format!("`count` cannot be {count}"), help))
 }
 
-fn shared_settings(
+pub fn shared_settings(
     table: &MemberTable,
     default_image: Option<&At<PathBuf>>,
     vars: &Vars,
@@ -123,7 +123,7 @@ fn shared_settings(
 }
 
 /// The real path of a file or folder that the episode names.
-fn existing(written: &At<PathBuf>, vars: &Vars, sources: &Sources) -> Result<PathBuf, Problem> {
+pub fn existing(written: &At<PathBuf>, vars: &Vars, sources: &Sources) -> Result<PathBuf, Problem> {
     let path = sources.folder_of(written).join(vars.fill(&written.to_string_lossy()).within(written)?);
     let problem = |what: String, help| Problem::new(Some(written.span()), format!("{}: {what}", path.display()), help);
     let real = fs::canonicalize(&path).map_err(|error| {

@@ -5,6 +5,7 @@ mod compose;
 mod error;
 mod faults;
 mod include;
+mod kubernetes;
 mod members;
 mod sweep;
 mod syntax;
@@ -15,6 +16,7 @@ mod write;
 pub use compose::{ComposeProject, ComposeReader, ComposeServices, is_compose_file};
 pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
+pub use kubernetes::{InstallAction, InstallStep, Kubernetes, KubernetesMembers, KubernetesReader};
 pub use members::Programs;
 pub(crate) use {
     error::Problem,
@@ -48,6 +50,7 @@ pub struct Loader<'a> {
     set: &'a [(String, String)],
     measured: HashSet<PathBuf>,
     compose: Option<(ComposeReader, ComposeProject)>,
+    kubernetes: Option<KubernetesReader>,
     duration_ns: Option<u64>,
     verdicts: &'a [String],
 }
@@ -55,12 +58,25 @@ pub struct Loader<'a> {
 impl<'a> Loader<'a> {
     /// The names and values in `set` are laid over each file's `[vars]`.
     pub fn new(programs: Programs, set: &'a [(String, String)]) -> Self {
-        Self { programs, set, measured: HashSet::new(), compose: None, duration_ns: None, verdicts: &[] }
+        Self {
+            programs,
+            set,
+            measured: HashSet::new(),
+            compose: None,
+            kubernetes: None,
+            duration_ns: None,
+            verdicts: &[],
+        }
     }
 
     /// Lets it take Compose files, and episode files that name some. What those say is added to `given`.
     pub fn with_compose(self, reader: ComposeReader, given: ComposeProject) -> Self {
         Self { compose: Some((reader, given)), ..self }
+    }
+
+    /// Lets it take a `[kubernetes]` table.
+    pub fn with_kubernetes(self, reader: KubernetesReader) -> Self {
+        Self { kubernetes: Some(reader), ..self }
     }
 
     /// Stands for each file's `duration`, from which defaults follow.
@@ -110,7 +126,7 @@ pub fn included_parts(path: &Path) -> Vec<PathBuf> {
     let named = read_text(path).ok().and_then(|text| include::named_by(&text, path).ok());
     let has_verdict = |path: &Path| {
         let table: toml::Table = Sources::read(&read_text(path).ok()?, path).ok()?.deserialize().ok()?;
-        if table.contains_key("compose") || table.contains_key("duration") {
+        if ["compose", "duration", "test"].iter().any(|key| table.contains_key(*key)) {
             return Some(true);
         }
         table.get("member")?.as_array()?.iter().filter_map(|member| member.get("verdict")?.as_bool()).max()
@@ -126,7 +142,7 @@ pub fn is_other_toml(path: &Path) -> bool {
     let table = text.filter(|text| !text.contains("[[member]]")).and_then(|text| text.parse::<toml::Table>().ok());
     let is_ours = |key: &String| {
         advice::TOP_LEVEL_KEYS.contains(&key.as_str())
-            || ["name", "vars", "image", "fault", "branch", "sweep"].contains(&key.as_str())
+            || ["name", "vars", "image", "fault", "branch", "sweep", "kubernetes"].contains(&key.as_str())
             || suggest::nearest(key, ["member"]).is_some()
     };
     table.is_some_and(|table| !table.is_empty() && !table.keys().any(is_ours))
@@ -175,7 +191,7 @@ fn resolve(
     sources: &Sources,
     mut services: Vec<Member>,
     path: &Path,
-    Loader { programs, measured, verdicts, .. }: &mut Loader,
+    Loader { programs, measured, verdicts, kubernetes, .. }: &mut Loader,
     is_typed: bool,
 ) -> Result<Episode, Problem> {
     let path = std::path::absolute(path).map_err(|error| Problem::new(None, error.to_string(), "check the path"))?;
@@ -183,6 +199,9 @@ fn resolve(
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     compose::adjust(file, &mut services)?;
     compose::give_verdicts(verdicts, &mut services).map_err(Problem::at_top)?;
+    let cluster = kubernetes::Reading { vars, sources, measured }.members(file, *kubernetes)?;
+    services.extend(cluster.iter().flat_map(|cluster| cluster.members.clone()));
+    let fork_at = file.fork_at.or(cluster.as_ref().map(|cluster| cluster.default_fork_at(file)));
     validate::check_member_count(services.len()).map_err(Problem::at_top)?;
     let groups = members::expand(file, vars, services.len() as u16, sources, measured)?;
 
@@ -213,7 +232,7 @@ fn resolve(
     episode.guest_faults = file.guest_faults;
     episode.mute.clone_from(&file.mute);
     episode.pcap = file.pcap;
-    (episode.fork_at_ns, episode.after_setup, episode.setup_wait_ns) = match (file.fork_at, &file.compose) {
+    (episode.fork_at_ns, episode.after_setup, episode.setup_wait_ns) = match (fork_at, &file.compose) {
         (Some(ForkAt::Time(at_ns)), _) => (Some(at_ns), false, Some(0)),
         (None, None) => (None, false, Some(0)),
         (Some(ForkAt::SetupComplete), _) => (Some(0), true, None),
@@ -239,7 +258,9 @@ fn resolve(
     episode.check_zones().map_err(Problem::at_top)?;
     let names = Names::of(&episode.members);
     episode.faults = names.faults(&episode, &file.fault, 0, is_typed)?;
-    episode.sweeps = file.sweep.iter().map(|table| sweep::rules(table, &episode, &names)).collect::<Result<_, _>>()?;
+    let spared = cluster.map(|cluster| cluster.outsiders).unwrap_or_default();
+    episode.sweeps =
+        file.sweep.iter().map(|table| sweep::rules(table, &episode, &names, &spared)).collect::<Result<_, _>>()?;
     episode.branches = branches(file, &episode, &names, is_typed)?;
     episode.default_duration = has_default_duration || file.default_duration;
     if has_default_duration {

@@ -9,8 +9,10 @@ use super::{
 use crate::{Branch, Episode, Invalid, Span, Sweep, SweepAction, limits::BRANCHES_PER_TRUNK};
 use oorandom::Rand64;
 
-pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result<Sweep, Problem> {
+/// `spared` has the names of members that it draws no fault for, unless it names them.
+pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names, spared: &[String]) -> Result<Sweep, Problem> {
     let mut default = Sweep::new(episode);
+    default.members.retain(|index| !spared.contains(&episode.members[usize::from(*index)].name));
     if episode.members.iter().any(|member| member.service.is_some()) {
         default.keep_possible_actions(episode);
     }

@@ -1,6 +1,7 @@
 //! An episode file as written. The comments here are the descriptions in its JSON Schema.
 
 use super::compose::ForkAt;
+use super::kubernetes::{KubernetesTable, TestTable};
 use super::values::{At, Date, Duration, Listed, OneOrMany, Size, Word};
 use crate::{
     Computing, Service, SweepAction,
@@ -79,6 +80,8 @@ pub struct EpisodeFile {
     /// What a Compose file cannot say of its services.
     #[serde(default)]
     pub service: BTreeMap<String, At<ServiceTable>>,
+    pub kubernetes: Option<At<KubernetesTable>>,
+    pub test: Option<At<TestTable>>,
     /// Become these branches at these times, with no copy made. Lockstep writes it when it spells out a branch.
     #[serde(default)]
     pub as_branch: Vec<ForkPointTable>,
@@ -126,7 +129,7 @@ pub enum WarpMode {
 }
 
 /// One machine, or `count` like ones.
-#[derive(Deserialize, JsonSchema)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MemberTable {
     /// Also its host name.

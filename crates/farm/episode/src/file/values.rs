@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, de};
 use std::{borrow::Cow, ops::Range};
 
 /// A value with its place in the file.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(transparent)]
 pub struct At<T> {
     value: toml::Spanned<T>,

@@ -51,17 +51,27 @@ impl Images {
         let built = Vec::from_iter(built.filter_map(|member| member.image_name.clone()));
         for member in episode.members.iter_mut().filter(|member| member.image.is_none()) {
             let Some(name) = &mut member.image_name else { continue };
-            if !self.found.contains_key(name) {
-                let found = self.find(name, built.contains(name), &note_pull).await;
-                let found = found.map_err(about(format_args!("the image `{name}` of {}", member.name)))?;
-                self.found.insert(name.clone(), found);
-            }
-            let Found { path, digest } = self.found[name].clone();
+            let found = self.find_once(name, built.contains(name), &note_pull).await;
+            let Found { path, digest } = found.map_err(about(format_args!("the image `{name}` of {}", member.name)))?;
             name.truncate(name.find('@').unwrap_or(name.len()));
             name.extend(digest.map(|digest| format!("@{digest}")));
             member.image = Some(Source::Local(path));
         }
         Ok(())
+    }
+
+    /// A root folder, or else an archive of `manifest.json`, `config.json` and the layers, in that order.
+    pub async fn path_of(&mut self, name: &str, note_pull: impl Fn(&str)) -> io::Result<PathBuf> {
+        let found = self.find_once(name, false, note_pull).await;
+        Ok(found.map_err(about(format_args!("the image `{name}`")))?.path)
+    }
+
+    async fn find_once(&mut self, name: &str, is_built: bool, note_pull: impl Fn(&str)) -> io::Result<Found> {
+        if !self.found.contains_key(name) {
+            let found = self.find(name, is_built, note_pull).await?;
+            self.found.insert(name.to_owned(), found);
+        }
+        Ok(self.found[name].clone())
     }
 
     async fn find(&mut self, name: &str, is_built: bool, note_pull: impl Fn(&str)) -> io::Result<Found> {

@@ -1,23 +1,10 @@
 //! A kept trunk's date is that of its boot, so what was made since comes from its future: a certificate is not yet valid there.
 
 use crate::{PartSpec, files};
-use regex::bytes::Regex;
-use std::{os::unix::fs::MetadataExt, sync::LazyLock};
+use lockstep_episode::may_hold_credential;
+use std::os::unix::fs::MetadataExt;
 
 const SECOND_NS: u64 = 1_000_000_000;
-
-/// Text that may say from when it is valid. A false match costs only a boot.
-static CREDENTIAL: LazyLock<Regex> = LazyLock::new(|| {
-    let forms = [
-        // DER in base64, as in PEM, and PEM in base64 again, as in a kubeconfig.
-        r"MI[HI][A-Za-z0-9+/]{61}",
-        r"LS0tLS1CRUdJTi",
-        // A JSON Web Token, and an OpenSSH certificate.
-        r"eyJ[\w-]{8,}\.eyJ",
-        r"-cert-v01@openssh\.com AAAA",
-    ];
-    Regex::new(&format!("(?-u){}", forms.join("|"))).expect("the pattern is fixed")
-});
 
 /// The earliest date at which a trunk may have booted, if all that the members that start later are given is to be older than the trunk at `at_ns`.
 /// A trunk with the launch's own date always serves, which is so for every episode that sets `date`.
@@ -30,7 +17,7 @@ fn by_late_members(spec: &PartSpec, at_ns: u64) -> u64 {
     let late = || spec.episode.members.iter().filter(|member| member.start_ns >= at_ns);
     // Text has no time of its own, but was written before its episode was submitted.
     let texts = late().flat_map(|member| member.command.iter().chain(member.env.values()));
-    let issued_ns = texts.filter(|text| CREDENTIAL.is_match(text.as_bytes())).map(|_| spec.epoch_ns);
+    let issued_ns = texts.filter(|text| may_hold_credential(text.as_bytes())).map(|_| spec.epoch_ns);
     let sources = late().flat_map(|member| member.files.iter().map(|file| &file.source).chain(&member.image));
     let written_ns = sources.flat_map(files::local).flat_map(walkdir::WalkDir::new).map(|entry| {
         match entry.and_then(|entry| entry.metadata()) {
@@ -51,7 +38,7 @@ mod tests {
     fn credentials_are_found_in_their_usual_forms_and_not_in_scripts() {
         let certificate = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=a -keyout /dev/null";
         let holds = |script: &str| {
-            CREDENTIAL.is_match(&std::process::Command::new("sh").args(["-c", script]).output().unwrap().stdout)
+            may_hold_credential(&std::process::Command::new("sh").args(["-c", script]).output().unwrap().stdout)
         };
         let (kubeconfig, token) =
             (format!("{certificate} | base64 -w0"), "echo eyJhbGciOiJIUzI1NiJ9.eyJuYmYiOjF9.c2ln");

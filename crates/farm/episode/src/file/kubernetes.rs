@@ -1,0 +1,317 @@
+//! The tables `[kubernetes]` and `[test]`. Making members of them is another crate's job.
+
+use super::{
+    compose::ForkAt,
+    error::{Locate, Problem},
+    include::Sources,
+    members,
+    syntax::{EpisodeFile, MemberTable},
+    values::{At, OneOrMany, Size, Word},
+    vars::Vars,
+};
+use crate::{Invalid, Member};
+use schemars::JsonSchema;
+use serde::Deserialize;
+use std::{
+    collections::{BTreeMap, HashSet},
+    path::{Path, PathBuf},
+};
+
+/// A Kubernetes cluster, whose machines are members.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KubernetesTable {
+    /// A kind file, in place of `workers` and `control_planes`.
+    config: Option<At<PathBuf>>,
+    /// How many workers. With none, the control planes take pods. Default: 0.
+    workers: Option<At<Word>>,
+    /// How many control planes. Default: 1.
+    control_planes: Option<At<Word>>,
+    /// The release of Kubernetes, such as "1.34.3".
+    version: Option<At<String>>,
+    /// An archive that `lockstep node-image` has built, or its name in a registry, in place of `version`.
+    node_image: Option<At<PathBuf>>,
+    /// The images that pods use, by their names.
+    #[serde(default)]
+    images: Vec<At<String>>,
+    /// What to install before the test, in order.
+    #[serde(default)]
+    install: Vec<At<StepTable>>,
+    /// The zones that the control planes take in turn, and so do the workers.
+    zone: Option<OneOrMany<String>>,
+    /// How many CPUs each node has. Default: 2.
+    cpus: Option<u16>,
+    /// Each node's memory. Default: 4GiB.
+    memory: Option<Size>,
+    /// A cap on what each node writes to its disk. Default: 16GiB.
+    disk: Option<Size>,
+    /// As for a member, on each node.
+    #[serde(default)]
+    files: BTreeMap<String, At<PathBuf>>,
+    /// As for a member, on each node. Pods' logs are "/var/log/pods/*/*/*.log".
+    #[serde(default)]
+    follow: Vec<String>,
+    /// As for a member, on each node.
+    #[serde(default)]
+    results: Vec<String>,
+}
+
+/// Exactly one of `apply`, `helm` and `run`.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct StepTable {
+    /// A file or a folder of manifests, or a folder with a kustomization.
+    apply: Option<At<PathBuf>>,
+    /// A chart's folder or archive.
+    helm: Option<At<PathBuf>>,
+    /// A program and its arguments.
+    run: Option<Vec<String>>,
+    /// With `run` or a kustomization, the only files and folders that it sees. Default: what the test sees.
+    #[serde(default)]
+    inputs: Vec<At<PathBuf>>,
+    /// With `apply` or `helm`, the namespace.
+    namespace: Option<String>,
+    /// With `apply` or `helm`, wait until what it has made is ready. Default: true.
+    wait: Option<bool>,
+    /// With `helm`, the release's name. Default: the chart's.
+    name: Option<String>,
+    /// With `helm`, files of values.
+    #[serde(default)]
+    values: Vec<At<PathBuf>>,
+    /// With `helm`, single values, as with its --set.
+    #[serde(default)]
+    set: BTreeMap<String, Word>,
+}
+
+/// The verdict member of a Kubernetes cluster. It runs in a copy of this file's folder, with kubectl and helm.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TestTable {
+    /// The program and its arguments.
+    command: At<Vec<String>>,
+    /// Environment variables.
+    #[serde(default)]
+    env: BTreeMap<String, String>,
+    /// Further files and folders for it to see in their places: those that git ignores, and those outside the folder.
+    #[serde(default)]
+    inputs: Vec<At<PathBuf>>,
+    /// These keys mean what they do for any member.
+    image: Option<At<PathBuf>>,
+    #[serde(default)]
+    files: BTreeMap<String, At<PathBuf>>,
+    /// Files or folders to collect when the episode ends. They may be relative to its folder.
+    #[serde(default)]
+    results: Vec<String>,
+    cpus: Option<u16>,
+    memory: Option<Size>,
+    disk: Option<Size>,
+}
+
+/// What the two tables say, with variables filled in. Every path is real and absolute.
+#[derive(Clone, Debug)]
+pub struct Kubernetes {
+    pub config: Option<PathBuf>,
+    pub workers: Option<u16>,
+    pub control_planes: Option<u16>,
+    pub version: Option<String>,
+    pub images: Vec<String>,
+    pub install: Vec<InstallStep>,
+    pub zones: Vec<String>,
+    /// What all nodes have in common.
+    pub node: Member,
+    /// Without a `[test]`, it has no command and gives no verdict.
+    pub test: Member,
+    /// Where the test runs.
+    pub folder: PathBuf,
+    pub inputs: Vec<PathBuf>,
+}
+
+#[derive(Clone, Debug)]
+pub struct InstallStep {
+    pub action: InstallAction,
+    /// That of the file which has the step.
+    pub folder: PathBuf,
+    pub inputs: Vec<PathBuf>,
+    pub namespace: Option<String>,
+    pub waits: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum InstallAction {
+    Apply(PathBuf),
+    Helm { chart: PathBuf, name: Option<String>, values: Vec<PathBuf>, set: BTreeMap<String, String> },
+    Run(Vec<String>),
+}
+
+/// What a cluster comes to.
+pub struct KubernetesMembers {
+    /// They come first in the episode.
+    pub members: Vec<Member>,
+    /// The start of those that the boot does without.
+    pub booted_ns: u64,
+    /// The names of those that stand for what is outside the cluster. A sweep that names no members leaves them alone.
+    pub outsiders: Vec<String>,
+}
+
+/// An error's key is one of `[kubernetes]`.
+pub type KubernetesReader = fn(&Kubernetes) -> Result<KubernetesMembers, Invalid>;
+
+impl KubernetesMembers {
+    /// Faults are for what has been installed. An episode with none has no times to count, and keeps its boot.
+    pub(super) fn default_fork_at(&self, file: &EpisodeFile) -> ForkAt {
+        let is_calm = file.fault.is_empty() && file.branch.is_empty() && file.sweep.is_empty();
+        if is_calm { ForkAt::Time(self.booted_ns) } else { ForkAt::SetupComplete }
+    }
+}
+
+pub(super) struct Reading<'a> {
+    pub vars: &'a Vars,
+    pub sources: &'a Sources,
+    pub measured: &'a mut HashSet<PathBuf>,
+}
+
+impl Reading<'_> {
+    pub fn members(
+        mut self,
+        file: &EpisodeFile,
+        read: Option<KubernetesReader>,
+    ) -> Result<Option<KubernetesMembers>, Problem> {
+        let refuse = |key, message: &str, help: &str| Err(Problem::at_top(Invalid::new(key, message, help)));
+        let (table, read) = match (&file.kubernetes, read) {
+            (None, _) if file.test.is_some() => {
+                return refuse("test", "[test] needs a [kubernetes] table", "use a [[member]] with `verdict = true`");
+            }
+            (None, _) => return Ok(None),
+            (Some(_), None) => {
+                return refuse("kubernetes", "[kubernetes] cannot be read here", "use the `lockstep` command");
+            }
+            (Some(_), _) if file.compose.is_some() => {
+                return refuse(
+                    "compose",
+                    "[kubernetes] does not go with `compose`",
+                    "write the services as [[member]] tables",
+                );
+            }
+            (Some(table), Some(read)) => (table, read),
+        };
+        read(&self.cluster(table, file.test.as_ref())?).within(table).map(Some)
+    }
+
+    fn cluster(&mut self, table: &At<KubernetesTable>, test: Option<&At<TestTable>>) -> Result<Kubernetes, Problem> {
+        let node = MemberTable {
+            image: table.node_image.clone(),
+            files: table.files.clone(),
+            follow: table.follow.clone(),
+            results: table.results.clone(),
+            cpus: table.cpus.or(Some(2)),
+            memory: table.memory.or(Some(Size(4 << 30))),
+            disk: table.disk.or(Some(Size(16 << 30))),
+            ..MemberTable::default()
+        };
+        let fill = |text: &At<String>| self.vars.fill(text).within(text);
+        Ok(Kubernetes {
+            config: table.config.as_ref().map(|path| self.path(path)).transpose()?,
+            workers: table.workers.as_ref().map(|count| self.count(count)).transpose()?,
+            control_planes: table.control_planes.as_ref().map(|count| self.count(count)).transpose()?,
+            version: table.version.as_ref().map(fill).transpose()?,
+            images: table.images.iter().map(fill).collect::<Result<_, _>>()?,
+            install: table.install.iter().map(|step| self.step(step)).collect::<Result<_, _>>()?,
+            zones: self.words(table.zone.as_ref().map_or(&[], |zones| &zones.0)).within(table)?,
+            folder: test.map_or_else(|| self.folder(table), |test| self.folder(&test.command))?,
+            inputs: self.paths(test.map_or(&[], |test| &test.inputs))?,
+            node: members::shared_settings(&node, None, self.vars, self.sources, self.measured)?,
+            test: test.map_or(Ok(Member::new("", [""; 0])), |test| self.test(test))?,
+        })
+    }
+
+    fn test(&mut self, table: &At<TestTable>) -> Result<Member, Problem> {
+        if table.command.is_empty() {
+            return Err(Invalid::new("command", "`command` is empty", "name the program that tests the cluster"))
+                .within(table);
+        }
+        let TestTable { image, files, results, cpus, memory, disk, .. } = &**table;
+        let member = MemberTable {
+            image: image.clone(),
+            files: files.clone(),
+            results: results.clone(),
+            cpus: *cpus,
+            memory: *memory,
+            disk: *disk,
+            verdict: true,
+            ..MemberTable::default()
+        };
+        let env = table.env.iter().map(|(name, value)| Ok((name.clone(), self.vars.fill(value)?)));
+        Ok(Member {
+            env: env.collect::<Result<_, _>>().within(table)?,
+            command: self.words(&table.command).within(table)?,
+            ..members::shared_settings(&member, None, self.vars, self.sources, self.measured)?
+        })
+    }
+
+    fn step(&self, step: &At<StepTable>) -> Result<InstallStep, Problem> {
+        let refuse = |message: &str, help: &str| Problem::new(Some(step.span()), message, help);
+        let fill = |text: &String| self.vars.fill(text).within(step);
+        let (action, takes): (_, &[&str]) = match (&step.apply, &step.helm, &step.run) {
+            (Some(path), None, None) => (InstallAction::Apply(self.path(path)?), &["inputs", "namespace", "wait"]),
+            (None, Some(chart), None) => {
+                let set = step.set.iter().map(|(key, value)| Ok((key.clone(), fill(&value.0)?)));
+                let (name, set) = (step.name.as_ref().map(fill).transpose()?, set.collect::<Result<_, _>>()?);
+                let helm =
+                    InstallAction::Helm { chart: self.path(chart)?, name, values: self.paths(&step.values)?, set };
+                (helm, &["namespace", "wait", "name", "values", "set"])
+            }
+            (None, None, Some(words)) if !words.is_empty() => {
+                (InstallAction::Run(self.words(words).within(step)?), &["inputs"])
+            }
+            _ => {
+                return Err(refuse(
+                    "a step has exactly one of `apply`, `helm` and `run`",
+                    "as in { helm = \"chart\" }",
+                ));
+            }
+        };
+        let given = [
+            ("inputs", !step.inputs.is_empty()),
+            ("namespace", step.namespace.is_some()),
+            ("wait", step.wait.is_some()),
+            ("name", step.name.is_some()),
+            ("values", !step.values.is_empty()),
+            ("set", !step.set.is_empty()),
+        ];
+        if let Some((key, _)) = given.iter().find(|(key, is_given)| *is_given && !takes.contains(key)) {
+            return Err(refuse(&format!("`{key}` has no effect in this step"), "remove it"));
+        }
+        Ok(InstallStep {
+            action,
+            folder: self.folder(step)?,
+            inputs: self.paths(&step.inputs)?,
+            namespace: step.namespace.as_ref().map(fill).transpose()?,
+            waits: step.wait.unwrap_or(true),
+        })
+    }
+
+    fn count(&self, count: &At<Word>) -> Result<u16, Problem> {
+        let text = self.vars.fill(&count.0).within(count)?;
+        let message = format!("{text} cannot be a number of nodes");
+        text.trim()
+            .parse()
+            .map_err(|_| Problem::new(Some(count.span()), message, "use a whole number, or a variable that has one"))
+    }
+
+    fn words(&self, words: &[String]) -> Result<Vec<String>, Invalid> {
+        words.iter().map(|word| self.vars.fill(word)).collect()
+    }
+
+    fn path(&self, path: &At<PathBuf>) -> Result<PathBuf, Problem> {
+        members::existing(path, self.vars, self.sources)
+    }
+
+    fn paths(&self, paths: &[At<PathBuf>]) -> Result<Vec<PathBuf>, Problem> {
+        paths.iter().map(|path| self.path(path)).collect()
+    }
+
+    fn folder<T>(&self, of: &At<T>) -> Result<PathBuf, Problem> {
+        let real = Path::canonicalize(&self.sources.folder_of(of));
+        real.map_err(|error| Problem::new(Some(of.span()), error.to_string(), "check the path of the episode file"))
+    }
+}

@@ -1,0 +1,298 @@
+//! A cluster's layout, from a kind file or from the table's counts.
+//!
+//! Each key of a kind file is honoured, or is known to change nothing inside a cluster, or is refused by name.
+
+use crate::steps::text_of;
+use lockstep_episode::{GuestFile, Invalid, Kubernetes, Source, plain_path};
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::Value;
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    #[default]
+    ControlPlane,
+    Worker,
+}
+
+pub struct Layout {
+    pub name: String,
+    pub nodes: Vec<Node>,
+    pub pod_subnet: String,
+    pub service_subnet: String,
+    pub proxy_mode: String,
+    pub api_port: Option<u16>,
+    pub feature_gates: BTreeMap<String, bool>,
+    pub runtime_config: BTreeMap<String, String>,
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub role: Role,
+    pub version: Option<String>,
+    pub labels: BTreeMap<String, String>,
+    pub files: Vec<GuestFile>,
+    /// For each port of the test's loopback, the node's own.
+    pub ports: BTreeMap<u16, u16>,
+    /// The cluster's, and then its own.
+    pub patches: Vec<Patch>,
+}
+
+/// A change to those of kubeadm's documents that are of a kind.
+#[derive(Clone)]
+pub struct Patch {
+    pub kind: String,
+    pub api_version: Option<String>,
+    pub change: Change,
+}
+
+#[derive(Clone)]
+pub enum Change {
+    Merge(Value),
+    Json6902(json_patch::Patch),
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase")]
+struct File {
+    kind: String,
+    api_version: String,
+    name: Option<String>,
+    nodes: Vec<NodeEntry>,
+    networking: Networking,
+    feature_gates: BTreeMap<String, bool>,
+    runtime_config: BTreeMap<String, String>,
+    kubeadm_config_patches: Vec<String>,
+    #[serde(rename = "kubeadmConfigPatchesJSON6902")]
+    json_patches: Vec<JsonPatch>,
+    containerd_config_patches: Vec<IgnoredAny>,
+    #[serde(rename = "containerdConfigPatchesJSON6902")]
+    containerd_json_patches: Vec<IgnoredAny>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase")]
+struct Networking {
+    ip_family: Option<String>,
+    api_server_port: i32,
+    /// Nothing outside the episode can connect, whichever it is.
+    api_server_address: Option<IgnoredAny>,
+    pod_subnet: Option<String>,
+    service_subnet: Option<String>,
+    #[serde(rename = "disableDefaultCNI")]
+    disable_default_cni: bool,
+    kube_proxy_mode: Option<String>,
+    dns_search: Vec<IgnoredAny>,
+}
+
+#[derive(Clone, Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase")]
+struct NodeEntry {
+    role: Role,
+    image: Option<String>,
+    labels: BTreeMap<String, String>,
+    extra_mounts: Vec<Mount>,
+    extra_port_mappings: Vec<PortMapping>,
+    kubeadm_config_patches: Vec<String>,
+    #[serde(rename = "kubeadmConfigPatchesJSON6902")]
+    json_patches: Vec<JsonPatch>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+struct Mount {
+    host_path: PathBuf,
+    container_path: String,
+    #[serde(default)]
+    read_only: bool,
+    /// Guests have no SELinux, and nothing is mounted below the host's path while they run.
+    #[serde(rename = "selinuxRelabel")]
+    _relabel: Option<bool>,
+    #[serde(rename = "propagation")]
+    _propagation: Option<String>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+struct PortMapping {
+    container_port: u16,
+    #[serde(default)]
+    host_port: i32,
+    listen_address: Option<String>,
+    protocol: Option<String>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonPatch {
+    #[serde(default)]
+    group: String,
+    version: String,
+    kind: String,
+    patch: String,
+}
+
+pub fn refusal(message: impl AsRef<str>, help: impl Into<String>) -> Invalid {
+    Invalid::new("config", format!("in the kind file, {}", message.as_ref()), help)
+}
+
+fn yaml<T: serde::de::DeserializeOwned>(text: &str, what: &str) -> Result<T, Invalid> {
+    serde_saphyr::from_str(text).map_err(|error| refusal(format!("{what} cannot be read: {error}"), "correct it"))
+}
+
+impl Layout {
+    pub fn of(asked: &Kubernetes) -> Result<Self, Invalid> {
+        let file = match &asked.config {
+            Some(path) => File::read(path)?,
+            None => File::default(),
+        };
+        let nodes = match (asked.control_planes, asked.workers) {
+            (None, None) if !file.nodes.is_empty() => file.nodes.clone(),
+            _ if !file.nodes.is_empty() => {
+                return Err(refusal("the nodes are listed", "remove `workers` and `control_planes`, or those `nodes`"));
+            }
+            (control_planes, workers) => {
+                let some = |role, count: u16| vec![NodeEntry { role, ..NodeEntry::default() }; count.into()];
+                [some(Role::ControlPlane, control_planes.unwrap_or(1)), some(Role::Worker, workers.unwrap_or(0))]
+                    .concat()
+            }
+        };
+        if nodes.iter().all(|node| node.role != Role::ControlPlane) {
+            return Err(Invalid::new("control_planes", "the cluster has no control plane", "give it one, or three"));
+        }
+        let common = patches(&file.kubeadm_config_patches, &file.json_patches)?;
+        let File { name, networking, feature_gates, runtime_config, .. } = file;
+        Ok(Self {
+            name: name.unwrap_or("kind".into()),
+            nodes: nodes.into_iter().map(|node| node.resolve(&common, asked)).collect::<Result<_, _>>()?,
+            pod_subnet: networking.pod_subnet.unwrap_or("10.244.0.0/16".into()),
+            service_subnet: networking.service_subnet.unwrap_or("10.96.0.0/16".into()),
+            proxy_mode: networking.kube_proxy_mode.unwrap_or("iptables".into()),
+            api_port: chosen_port(networking.api_server_port),
+            feature_gates,
+            runtime_config,
+        })
+    }
+}
+
+/// With 0 or -1 kind draws one, which no test can count on.
+fn chosen_port(port: i32) -> Option<u16> {
+    u16::try_from(port).ok().filter(|port| *port > 0)
+}
+
+impl File {
+    fn read(path: &Path) -> Result<Self, Invalid> {
+        let text =
+            fs::read_to_string(path).map_err(|error| Invalid::new("config", error.to_string(), "name a kind file"))?;
+        let file: Self = yaml(&text, "something")?;
+        if (&*file.kind, &*file.api_version) != ("Cluster", "kind.x-k8s.io/v1alpha4") {
+            return Err(refusal(
+                "`kind` and `apiVersion` are not Cluster and kind.x-k8s.io/v1alpha4",
+                "name a kind file",
+            ));
+        }
+        let Networking { ip_family, disable_default_cni, dns_search, .. } = &file.networking;
+        let from_images = "remove it: pods get what is in `images`, under the same names";
+        let lacking = [
+            ("ipFamily", ip_family.as_ref().is_some_and(|family| family != "ipv4"), "use ipv4"),
+            ("disableDefaultCNI", *disable_default_cni, "remove it: the default network enforces NetworkPolicy"),
+            ("dnsSearch", !dns_search.is_empty(), "remove it"),
+            ("containerdConfigPatches", !file.containerd_config_patches.is_empty(), from_images),
+            ("containerdConfigPatchesJSON6902", !file.containerd_json_patches.is_empty(), from_images),
+        ];
+        match lacking.into_iter().find(|(_, is_asked_for, _)| *is_asked_for) {
+            Some((key, _, help)) => Err(refusal(format!("this `{key}` is not supported"), help)),
+            None => Ok(file),
+        }
+    }
+}
+
+impl NodeEntry {
+    fn resolve(self, common: &[Patch], asked: &Kubernetes) -> Result<Node, Invalid> {
+        let is_overruled = asked.version.is_some() || asked.node.image.is_some() || asked.node.image_name.is_some();
+        let version = self.image.filter(|_| !is_overruled).map(|image| {
+            let tag = image
+                .split('@')
+                .next()
+                .and_then(|name| name.trim_start_matches("docker.io/").strip_prefix("kindest/node:"));
+            let refuse = || {
+                refusal(
+                    format!("the `image` {image} is no release of kindest/node"),
+                    "give a `version` in [kubernetes]",
+                )
+            };
+            tag.map(str::to_owned).ok_or_else(refuse)
+        });
+        let ports = self.extra_port_mappings.iter().map(PortMapping::resolve).collect::<Result<Vec<_>, _>>()?;
+        Ok(Node {
+            role: self.role,
+            version: version.transpose()?,
+            labels: self.labels,
+            files: self.extra_mounts.iter().map(|mount| mount.resolve(&asked.folder)).collect::<Result<_, _>>()?,
+            ports: ports.into_iter().flatten().collect(),
+            patches: [common, &patches(&self.kubeadm_config_patches, &self.json_patches)?].concat(),
+        })
+    }
+}
+
+impl Mount {
+    /// kind takes a relative path from where it is run, which is where the test is.
+    fn resolve(&self, folder: &Path) -> Result<GuestFile, Invalid> {
+        let refuse =
+            |what: &str, help| refusal(format!("`extraMounts` has {}, {what}", self.host_path.display()), help);
+        let source = folder.join(&self.host_path).canonicalize();
+        let source = source
+            .map_err(|error| refuse(&format!("which cannot be read: {error}"), "make it, or remove the mount"))?;
+        let is_kernels = ["/dev", "/proc", "/sys"].iter().any(|top| source.starts_with(top));
+        if is_kernels || !source.is_file() && !source.is_dir() {
+            return Err(refuse(
+                "which is no plain file or folder",
+                "remove the mount: a node cannot share this machine's devices",
+            ));
+        } else if source.is_dir() && !self.read_only {
+            return Err(refuse(
+                "to write to",
+                "add `readOnly: true`: each node gets its own copy, which nobody else sees",
+            ));
+        }
+        text_of(&source)?;
+        Ok(GuestFile { path: plain_path(&self.container_path), source: Source::Local(source) })
+    }
+}
+
+impl PortMapping {
+    fn resolve(&self) -> Result<Option<(u16, u16)>, Invalid> {
+        let is_tcp = self.protocol.as_ref().is_none_or(|protocol| protocol.eq_ignore_ascii_case("tcp"));
+        let is_local = self.listen_address.as_deref().is_none_or(|address| ["0.0.0.0", "127.0.0.1"].contains(&address));
+        if !is_tcp || !is_local {
+            let help = "remove it, and have the test use the node's name";
+            return Err(refusal("`extraPortMappings` has one that is not for TCP on 127.0.0.1", help));
+        }
+        Ok(chosen_port(self.host_port).map(|port| (port, self.container_port)))
+    }
+}
+
+fn patches(merging: &[String], json: &[JsonPatch]) -> Result<Vec<Patch>, Invalid> {
+    let mut all = Vec::new();
+    for text in merging {
+        let unreadable =
+            |error| refusal(format!("one of `kubeadmConfigPatches` cannot be read: {error}"), "correct it");
+        for patch in serde_saphyr::from_multiple::<Value>(text).map_err(unreadable)? {
+            let [kind, api_version] = ["kind", "apiVersion"].map(|key| patch[key].as_str().map(str::to_owned));
+            all.push(Patch { kind: kind.unwrap_or_default(), api_version, change: Change::Merge(patch) });
+        }
+    }
+    for JsonPatch { group, version, kind, patch } in json {
+        let operations = serde_json::from_value(yaml(patch, "one of `kubeadmConfigPatchesJSON6902`")?);
+        let operations =
+            operations.map_err(|error| refusal(format!("a JSON patch cannot be read: {error}"), "correct it"))?;
+        let api_version = Some(format!("{group}/{version}"));
+        all.push(Patch { kind: kind.clone(), api_version, change: Change::Json6902(operations) });
+    }
+    Ok(all)
+}

@@ -1,0 +1,142 @@
+//! Makes members of the `[kubernetes]` table, and builds the image of their nodes.
+//!
+//! [`expand`] only reads the user's files. Each member that it makes runs `lockstep-node` with a plan, and a [`Supplier`]
+//! later gives it that program, its image and whatever else the plan needs.
+
+mod cache;
+mod kind;
+mod kubeadm;
+mod node_image;
+mod staging;
+mod steps;
+mod supply;
+#[cfg(test)]
+mod tests;
+
+pub use node_image::{DEFAULT_VERSION, build as build_node_image};
+pub use supply::Supplier;
+
+use kind::{Layout, Role};
+use lockstep_episode::{Invalid, Kubernetes, KubernetesMembers, Member, limits::MAX_MEMBERS, member_address};
+use lockstep_node_plan::{self as plan, API_PORT, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
+use oci_spec::distribution::Reference;
+use std::{collections::BTreeMap, net::SocketAddrV4};
+
+/// With a version after it, the name of a node's image that is yet to be built or found in the cache.
+const NODE_IMAGE: &str = "lockstep.local/node:";
+const REGISTRY: &str = "registry";
+const SECOND_NS: u64 = 1_000_000_000;
+
+/// The members are the nodes, any balancer, the registry and the test, in that order.
+pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
+    let layout = Layout::of(asked)?;
+    let nodes = named_nodes(asked, &layout)?;
+    let address = |index: usize| member_address(index as u16);
+    let is_control_plane = |index: &usize| layout.nodes[*index].role == Role::ControlPlane;
+    let control_planes = Vec::from_iter((0..nodes.len()).filter(is_control_plane));
+    let balancer = (control_planes.len() > 1).then(|| Member {
+        image: nodes[0].image.clone(),
+        image_name: nodes[0].image_name.clone(),
+        ..Member::new(format!("{}-external-load-balancer", layout.name), [""; 0])
+    });
+    let (api, api_name) =
+        balancer.as_ref().map_or((control_planes[0], &nodes[control_planes[0]].name), |it| (nodes.len(), &it.name));
+    let configure =
+        |index: usize| kubeadm::configure(&layout, &layout.nodes[index], &nodes[index], address(index), api_name);
+    let plans = (0..nodes.len()).map(configure).collect::<Result<Vec<_>, _>>()?;
+    let kubeadm::Networking { pod_subnet, service_subnet, dns_domain } =
+        kubeadm::Networking::of(&plans[control_planes[0]])?;
+    let cluster = plan::Cluster {
+        name: layout.name.clone(),
+        control_planes: control_planes.iter().copied().map(address).collect(),
+        api: address(api),
+        registry: address(nodes.len() + balancer.iter().len()),
+        pod_subnet,
+        service_subnet,
+        dns_domain,
+    };
+
+    let mut ports = BTreeMap::from_iter(layout.api_port.map(|port| (port, SocketAddrV4::new(cluster.api, API_PORT))));
+    for (index, node) in layout.nodes.iter().enumerate() {
+        ports.extend(node.ports.iter().map(|(outer, inner)| (*outer, SocketAddrV4::new(address(index), *inner))));
+    }
+    let (test, install) = steps::lay_out(asked)?;
+    let test_plan = plan::Test { nodes: nodes.iter().map(|node| node.name.clone()).collect(), install, ports };
+    // A cluster is ready in about half of this. The test waits for a slower boot.
+    let booted_ns = (45 + 15 * control_planes.len() as u64) * SECOND_NS;
+    let late = [
+        (Member::new(REGISTRY, [""; 0]), Plan::Registry(image_names(asked)?)),
+        (test, Plan::Test(cluster.clone(), test_plan)),
+    ];
+    let outsiders = late.iter().map(|(member, _)| member.name.clone()).collect();
+
+    let nodes = nodes.into_iter().zip(plans).map(|(member, node)| (member, Plan::Node(cluster.clone(), node)));
+    let members = nodes
+        .chain(balancer.map(|member| (member, Plan::Balancer(cluster.clone()))))
+        .chain(late.map(|(member, plan)| (Member { start_ns: booted_ns, ..member }, plan)));
+    Ok(KubernetesMembers { members: members.map(with_plan).collect(), booted_ns, outsiders })
+}
+
+fn with_plan((mut member, plan): (Member, Plan)) -> Member {
+    member.command.insert(0, PROGRAM.into());
+    member.env.insert(PLAN_VARIABLE.into(), serde_json::to_string(&plan).expect("a plan is plain data"));
+    member.env.entry("KUBECONFIG".into()).or_insert(KUBECONFIG.into());
+    member
+}
+
+/// The plan of a member that [`expand`] has made.
+fn plan_of(member: &Member) -> Option<Plan> {
+    serde_json::from_str(member.env.get(PLAN_VARIABLE)?).ok()
+}
+
+/// With kind's names: `kind-worker`, `kind-worker2` and so on.
+fn named_nodes(asked: &Kubernetes, layout: &Layout) -> Result<Vec<Member>, Invalid> {
+    if layout.nodes.len() + 3 > MAX_MEMBERS {
+        return Err(Invalid::new("workers", "these are too many nodes", format!("the most is {}", MAX_MEMBERS - 3)));
+    }
+    let has_image = asked.node.image.is_some() || asked.node.image_name.is_some();
+    if has_image && asked.version.is_some() {
+        return Err(Invalid::new("version", "a `node_image` has its own version", "remove one of the two keys"));
+    }
+    let mut members = Vec::new();
+    for (index, node) in layout.nodes.iter().enumerate() {
+        let nth = layout.nodes[..index].iter().filter(|earlier| earlier.role == node.role).count();
+        let (role, table) = match node.role {
+            Role::ControlPlane => ("control-plane", "control_planes"),
+            Role::Worker => ("worker", "workers"),
+        };
+        let number = if nth == 0 { String::new() } else { (nth + 1).to_string() };
+        let mut member = Member {
+            name: format!("{}-{role}{number}", layout.name),
+            table: table.into(),
+            zone: asked.zones.iter().cycle().nth(nth).cloned(),
+            ..asked.node.clone()
+        };
+        member.files.extend(node.files.iter().cloned());
+        if !has_image {
+            let version = asked.version.as_deref().or(node.version.as_deref()).unwrap_or(DEFAULT_VERSION);
+            let key = if asked.version.is_some() { "version" } else { "config" };
+            let version =
+                node_image::plain_version(version).map_err(|(message, help)| Invalid::new(key, message, help))?;
+            member.image_name = Some(format!("{NODE_IMAGE}{version}"));
+        }
+        members.push(member);
+    }
+    Ok(members)
+}
+
+fn image_names(asked: &Kubernetes) -> Result<Vec<String>, Invalid> {
+    for name in &asked.images {
+        let refuse = |message: String, help: &str| Invalid::new("images", message, help);
+        let parsed = name.parse::<Reference>();
+        let parsed = parsed
+            .map_err(|error| refuse(format!("`{name}` is no name of an image: {error}"), "write it as a pod does"))?;
+        if parsed.digest().is_some() {
+            return Err(refuse(
+                format!("pods cannot pull `{name}` by its digest"),
+                "name it by a tag, here and in the pods",
+            ));
+        }
+    }
+    Ok(asked.images.clone())
+}

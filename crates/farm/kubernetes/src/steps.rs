@@ -1,0 +1,99 @@
+//! The test's member: its steps, and the files that each of them and its command see.
+//!
+//! Files are at the paths that they have on the user's machine, so relative and absolute paths mean the same in both places.
+//! A step that has inputs sees them under a root of its own.
+
+use lockstep_episode::{GuestFile, InstallAction, InstallStep, Invalid, Kubernetes, Member, Source};
+use lockstep_node_plan::{Action, Step};
+use path_clean::PathClean;
+use serde::Deserialize;
+use std::{collections::BTreeMap, fs, path::Path};
+
+pub fn text_of(path: &Path) -> Result<String, Invalid> {
+    let refuse = || Invalid::new("kubernetes", format!("the path {} is not UTF-8", path.display()), "rename it");
+    path.to_str().map(str::to_owned).ok_or_else(refuse)
+}
+
+/// The guest's paths, with their sources.
+#[derive(Default)]
+struct Files(BTreeMap<String, Source>);
+
+impl Files {
+    /// Gives where the member has it.
+    fn add(&mut self, root: &str, source: &Path) -> Result<String, Invalid> {
+        let path = format!("{root}{}", text_of(source)?);
+        self.0.insert(path.clone(), Source::Local(source.to_owned()));
+        Ok(path)
+    }
+}
+
+pub fn lay_out(asked: &Kubernetes) -> Result<(Member, Vec<Step>), Invalid> {
+    let mut files = Files::default();
+    let steps = asked.install.iter().enumerate().map(|(nth, step)| lay_out_step(step, nth, &mut files));
+    let steps = steps.collect::<Result<_, _>>()?;
+    let mut test = Member { name: "test".into(), table: "test".into(), ..asked.test.clone() };
+    if test.verdict {
+        test.working_dir = Some(files.add("", &asked.folder)?);
+        asked.inputs.iter().try_for_each(|input| files.add("", input).map(drop))?;
+        test.results =
+            test.results.iter().map(|path| text_of(&asked.folder.join(path).clean())).collect::<Result<_, _>>()?;
+    }
+    test.files.splice(..0, files.0.into_iter().map(|(path, source)| GuestFile { path, source }));
+    test.env.entry("HOME".into()).or_insert("/root".into());
+    Ok((test, steps))
+}
+
+fn lay_out_step(step: &InstallStep, nth: usize, files: &mut Files) -> Result<Step, Invalid> {
+    let is_kustomization = |path: &Path| {
+        ["kustomization.yaml", "kustomization.yml", "Kustomization"].iter().any(|name| path.join(name).is_file())
+    };
+    // Only the user knows what these read.
+    let may_read_anything = match &step.action {
+        InstallAction::Apply(path) => is_kustomization(path),
+        InstallAction::Helm { .. } => false,
+        InstallAction::Run(_) => true,
+    };
+    let root = if may_read_anything && step.inputs.is_empty() {
+        files.add("", &step.folder)?;
+        String::new()
+    } else {
+        format!("/lockstep/steps/{nth}")
+    };
+    step.inputs.iter().try_for_each(|input| files.add(&root, input).map(drop))?;
+    let shown = |path: &Path| path.strip_prefix(&step.folder).unwrap_or(path).display().to_string();
+    let (namespace, waits) = (step.namespace.clone(), step.waits);
+    let (title, action) = match &step.action {
+        InstallAction::Apply(path) => {
+            let apply = Action::Apply {
+                path: files.add(&root, path)?,
+                is_kustomization: is_kustomization(path),
+                namespace,
+                waits,
+            };
+            (format!("apply {}", shown(path)), apply)
+        }
+        InstallAction::Helm { chart, name, values, set } => {
+            let release = name.clone().map_or_else(|| chart_name(chart), Ok)?;
+            let values = values.iter().map(|path| files.add(&root, path)).collect::<Result<_, _>>()?;
+            let helm =
+                Action::Helm { chart: files.add(&root, chart)?, release, namespace, values, set: set.clone(), waits };
+            (format!("helm {}", shown(chart)), helm)
+        }
+        InstallAction::Run(words) => {
+            (format!("run {}", words.join(" ").lines().next().unwrap_or_default()), Action::Run(words.clone()))
+        }
+    };
+    Ok(Step { title, folder: format!("{root}{}", text_of(&step.folder)?), action })
+}
+
+fn chart_name(chart: &Path) -> Result<String, Invalid> {
+    #[derive(Deserialize)]
+    struct Chart {
+        name: String,
+    }
+    let path = chart.join("Chart.yaml");
+    let help = if chart.is_file() { "give the step of an archive a `name`" } else { "name a chart's folder" };
+    let refuse = |error: &dyn std::fmt::Display| Invalid::new("install", format!("{}: {error}", path.display()), help);
+    let text = fs::read_to_string(&path).map_err(|error| refuse(&error))?;
+    Ok(serde_saphyr::from_str::<Chart>(&text).map_err(|error| refuse(&error))?.name)
+}

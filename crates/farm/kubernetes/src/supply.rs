@@ -1,0 +1,148 @@
+//! Gives the members of a cluster what their plans need. Those of an episode that was spelled out have it all already.
+
+use crate::{
+    NODE_IMAGE,
+    cache::{Cache, about, fixed_time},
+    node_image, plan_of, staging,
+};
+use lockstep_episode::{Episode, GuestFile, Member, Source};
+use lockstep_node_plan::{PROGRAM, Plan, archive_path};
+use lockstep_oci::Images;
+use std::{
+    collections::{HashMap, HashSet},
+    fs::{self, File, Permissions},
+    io,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+static NODE_PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/lockstep-node"));
+/// The test gets these from the nodes' image, in place of its own.
+const TOOLS: [&str; 2] = ["/usr/local/bin/kubectl", "/usr/local/bin/helm"];
+
+pub struct Supplier<'a> {
+    /// For what takes long to make.
+    lasting: Cache,
+    copies: Cache,
+    /// Gives what Lockstep itself has written in a folder, or reads from there by other means.
+    left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>,
+    tell: &'a dyn Fn(&str),
+    staged: HashMap<(PathBuf, bool), PathBuf>,
+}
+
+fn lacks(member: &Member, path: &str) -> bool {
+    member.files.iter().all(|file| file.path != path)
+}
+
+fn give(member: &mut Member, path: &str, source: PathBuf) {
+    member.files.push(GuestFile { path: path.to_owned(), source: Source::Local(source) });
+}
+
+fn finish_program(path: &Path) -> io::Result<()> {
+    let file = File::open(path)?;
+    file.set_permissions(Permissions::from_mode(0o755))?;
+    file.set_modified(fixed_time())?;
+    file.sync_all()
+}
+
+impl<'a> Supplier<'a> {
+    /// `tell` gets a line before anything that takes long.
+    pub fn new(cache: PathBuf, left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>, tell: &'a dyn Fn(&str)) -> Self {
+        let lasting = Cache { folder: cache.join("images"), most_idle: Duration::from_hours(30 * 24) };
+        let copies = Cache { folder: cache.join("copies"), most_idle: Duration::from_hours(1) };
+        Self { lasting, copies, left_out, tell, staged: HashMap::new() }
+    }
+
+    /// Builds those that the cache lacks. It must come before other images are looked for by their names.
+    pub fn give_node_images(&self, episode: &mut Episode) -> io::Result<()> {
+        for member in episode.members.iter_mut().filter(|member| member.image.is_none()) {
+            if let Some(version) = member.image_name.as_ref().and_then(|name| name.strip_prefix(NODE_IMAGE)) {
+                let key = node_image::key(version)?;
+                let image = self.lasting.get(&key, |path| node_image::build(version, None, path, self.tell))?;
+                member.image = Some(Source::Local(image));
+            }
+        }
+        Ok(())
+    }
+
+    /// Every member must have its image by now.
+    pub async fn give_files(&mut self, episode: &mut Episode, images: &mut Images) -> io::Result<()> {
+        let node_image = episode.members.first().and_then(|node| node.image.clone());
+        for member in episode.members.iter_mut().filter(|member| lacks(member, PROGRAM)) {
+            match plan_of(member) {
+                None => continue,
+                Some(Plan::Node(..) | Plan::Balancer(_)) => {}
+                Some(Plan::Registry(names)) => {
+                    for (nth, name) in names.iter().enumerate() {
+                        give(member, &archive_path(nth), self.archive(name, images).await?);
+                    }
+                }
+                Some(Plan::Test(..)) => {
+                    self.stage_files(member)?;
+                    if let Some(Source::Local(image)) = &node_image {
+                        self.give_tools(member, image).map_err(about("the nodes' image"))?;
+                    }
+                }
+            }
+            let key = format!("program-{}", blake3::hash(NODE_PROGRAM));
+            let write = |path: &Path| fs::write(path, NODE_PROGRAM).and_then(|()| finish_program(path));
+            give(member, PROGRAM, self.lasting.get(&key, write)?);
+        }
+        Ok(())
+    }
+
+    async fn archive(&self, name: &str, images: &mut Images) -> io::Result<PathBuf> {
+        let path = images.path_of(name, |name| (self.tell)(&format!("Pulling {name}"))).await?;
+        if path.is_dir() {
+            let (path, help) = (path.display(), "put an archive there, as `docker save` writes");
+            return Err(io::Error::other(format!(
+                "pods cannot use {path} for `{name}`: it is a root folder\n help: {help}"
+            )));
+        }
+        // It is Lockstep's own copy.
+        if path.metadata()?.modified()? != fixed_time() {
+            File::open(&path)?.set_modified(fixed_time())?;
+        }
+        Ok(path)
+    }
+
+    /// The folders in which the test and its steps run are a project's, and lose what git ignores. All else was named.
+    fn stage_files(&mut self, test: &mut Member) -> io::Result<()> {
+        let Some(Plan::Test(_, plan)) = plan_of(test) else { return Ok(()) };
+        let folders = Vec::from_iter(plan.install.into_iter().map(|step| step.folder).chain(test.working_dir.clone()));
+        for file in test.files.iter_mut().filter(|file| file.source.packed_digest().is_none()) {
+            let Source::Local(source) = &mut file.source else { continue };
+            let key = (source.clone(), folders.contains(&file.path));
+            if !self.staged.contains_key(&key) {
+                let copy = staging::stage(source, key.1, (self.left_out)(source), &self.copies)?;
+                self.staged.insert(key.clone(), copy);
+            }
+            source.clone_from(&self.staged[&key]);
+        }
+        Ok(())
+    }
+
+    fn give_tools(&self, test: &mut Member, image: &Path) -> io::Result<()> {
+        let found = if image.is_dir() { image.join("index.json").metadata() } else { image.metadata() }?;
+        let key = format!("tools-{}-{}-{}.{}", found.dev(), found.ino(), found.ctime(), found.ctime_nsec());
+        let name = |tool: &'static str| Path::new(tool).file_name().expect("it is a file's path");
+        let folder = self.lasting.get(&key, |folder| {
+            fs::create_dir(folder)?;
+            for tool in TOOLS {
+                let unpacked = lockstep_oci::find(image, &folder.with_file_name("unpacked"), tool.as_ref())?;
+                let lacking =
+                    || io::Error::other(format!("it has no {tool}\n help: build it with `lockstep node-image`"));
+                fs::copy(unpacked.ok_or_else(lacking)?, folder.join(name(tool)))?;
+                finish_program(&folder.join(name(tool)))?;
+            }
+            Ok(())
+        })?;
+        for tool in TOOLS {
+            if lacks(test, tool) {
+                give(test, tool, folder.join(name(tool)));
+            }
+        }
+        Ok(())
+    }
+}

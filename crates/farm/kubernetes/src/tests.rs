@@ -1,0 +1,206 @@
+//! From episode files to members and their plans.
+
+use super::*;
+use lockstep_episode::{Episode, FileError, Loader, Programs};
+use lockstep_node_plan::Action;
+use serde_json::{Value, json};
+use std::fs;
+
+const TEST: &str = "[test]\ncommand = ['./e2e.sh', '{mode}']\n[vars]\nmode = 'quick'\n";
+const KIND: &str = "kind: Cluster\napiVersion: kind.x-k8s.io/v1alpha4\n";
+
+/// Gives the episode's folder too.
+fn load_with(episode: &str, kind_file: &str) -> Result<(Episode, String), FileError> {
+    let folder = tempfile::tempdir().unwrap();
+    let kind_file = format!("{KIND}{kind_file}");
+    let files =
+        [("e.toml", episode), ("kind.yaml", &kind_file), ("chart/Chart.yaml", "name: shop"), ("crds/a.yaml", "")];
+    for (name, text) in files.into_iter().chain([("overlay/kustomization.yaml", "")]) {
+        let path = folder.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
+    }
+    let episode =
+        Loader::new(Programs::OnThisMachine, &[]).with_kubernetes(expand).load(&folder.path().join("e.toml"))?;
+    Ok((episode, steps::text_of(&folder.path().canonicalize().unwrap()).unwrap()))
+}
+
+fn load(episode: &str) -> Episode {
+    load_with(episode, "").unwrap().0
+}
+
+fn of_kind_file(text: &str) -> Result<Episode, FileError> {
+    load_with("[kubernetes]\nconfig = 'kind.yaml'", text).map(|(episode, _)| episode)
+}
+
+fn node(episode: &Episode, index: usize) -> (plan::Cluster, plan::Node) {
+    let Some(Plan::Node(cluster, node)) = plan_of(&episode.members[index]) else { panic!("it is no node") };
+    (cluster, node)
+}
+
+fn test_of(episode: &Episode) -> (&Member, plan::Test) {
+    let member = &episode.members[usize::from(episode.member_index("test").unwrap())];
+    let Some(Plan::Test(_, test)) = plan_of(member) else { panic!("it is no test") };
+    (member, test)
+}
+
+#[test]
+fn nodes_have_kinds_names_and_several_control_planes_a_balancer() {
+    let episode = load(
+        "[kubernetes]\ncontrol_planes = 3\nworkers = 2\nzone = ['a', 'b']\n[[member]]\nname = 'db'\ncommand = ['true']",
+    );
+    let names = "kind-control-plane kind-control-plane2 kind-control-plane3 kind-worker kind-worker2 \
+                 kind-external-load-balancer registry test db";
+    assert_eq!(episode.member_names().join(" "), names);
+    let (cluster, worker) = node(&episode, 4);
+    assert_eq!(
+        (cluster.api, cluster.registry, worker.address),
+        (member_address(5), member_address(6), member_address(4))
+    );
+    assert_eq!(worker.join["discovery"]["bootstrapToken"]["apiServerEndpoint"], "kind-external-load-balancer:6443");
+    assert_eq!(worker.join["nodeRegistration"]["kubeletExtraArgs"]["node-labels"], "topology.kubernetes.io/zone=b");
+    assert_eq!([1, 4].map(|index| node(&episode, index).1.join.get("controlPlane").is_some()), [true, false]);
+    assert_eq!(episode.parse_fault("kill = 'workers'").unwrap().len(), 2);
+    assert!(!episode.has_verdict());
+}
+
+#[test]
+fn only_a_cluster_with_no_workers_lets_its_control_plane_take_pods() {
+    let taints = |text| node(&load(text), 0).1.init[1]["nodeRegistration"]["taints"].clone();
+    assert_eq!([taints("[kubernetes]"), taints("[kubernetes]\nworkers = 1")], [json!([]), Value::Null]);
+}
+
+#[test]
+fn the_boot_depends_on_the_nodes_and_not_on_what_is_installed_or_tested() {
+    let key = |table: &str| load(&format!("[kubernetes]\n{table}\n{TEST}")).fork_point(0).unwrap().key;
+    assert_eq!(key(""), key("images = ['redis:7']\ninstall = [{ helm = 'chart' }]"));
+    for table in ["workers = 1", "version = '1.33.4'", "cpus = 3", "zone = 'a'"] {
+        assert_ne!(key(""), key(table), "{table}");
+    }
+}
+
+#[test]
+fn faults_count_from_the_end_of_the_install_and_sweeps_draw_them_for_nodes() {
+    let swept = load(&format!("[kubernetes]\nworkers = 2\n{TEST}[[sweep]]\ncount = 2"));
+    assert_eq!((swept.after_setup, swept.fork_at_ns, swept.setup_wait_ns), (true, Some(0), None));
+    assert_eq!(swept.sweeps[0].members, [0, 1, 2]);
+    let timed =
+        load(&format!("fork_at = '60s'\n[kubernetes]\n{TEST}[[fault]]\nat = '90s'\nrestart = 'control_planes'"));
+    assert!(!timed.after_setup && timed.fork_point(0).is_some());
+}
+
+#[test]
+fn a_step_sees_only_its_inputs_unless_nobody_has_named_them() {
+    let install = "[{ apply = 'crds' }, { helm = 'chart', set = { a = 1 } }, { run = ['x'], inputs = ['kind.yaml'] }, { apply = 'overlay' }]";
+    let (episode, folder) = load_with(&format!("[kubernetes]\ninstall = {install}\n{TEST}"), "").unwrap();
+    let (member, test) = test_of(&episode);
+    let root = |nth| format!("/lockstep/steps/{nth}{folder}");
+    assert_eq!(
+        Vec::from_iter(test.install.iter().map(|step| step.folder.clone())),
+        [root(0), root(1), root(2), folder.clone()]
+    );
+    let seen =
+        [root(0) + "/crds", root(1) + "/chart", root(2) + "/kind.yaml", folder.clone(), folder.clone() + "/overlay"];
+    assert!(member.files.len() == seen.len() && member.files.iter().all(|file| seen.contains(&file.path)));
+    assert!(
+        matches!(&test.install[1].action, Action::Helm { release, set, .. } if release == "shop" && set["a"] == "1")
+    );
+    assert!(matches!(test.install[3].action, Action::Apply { is_kustomization: true, .. }));
+    assert_eq!(member.command, [PROGRAM, "./e2e.sh", "quick"]);
+    assert_eq!((member.verdict, member.working_dir.clone()), (true, Some(folder)));
+}
+
+#[test]
+fn mistakes_in_the_table_are_refused_at_their_lines() {
+    let cases = [
+        ("worker = 2", "unknown key `worker`"),
+        ("workers = -1", "-1 cannot be a number of nodes"),
+        ("workers = 300", "too many nodes"),
+        ("control_planes = 0", "no control plane"),
+        ("version = '1.34'", "no node for Kubernetes 1.34"),
+        ("version = '1.34.3'\nnode_image = 'acme/node:1'", "its own version"),
+        ("images = ['Redis']", "no name of an image"),
+        ("config = 'lost.yaml'", "lost.yaml"),
+        ("install = [{ apply = 'crds', helm = 'chart' }]", "exactly one"),
+        ("install = [{ run = ['x'], wait = false }]", "`wait` has no effect"),
+        ("install = [{ helm = 'crds' }]", "Chart.yaml"),
+    ];
+    for (keys, message) in cases {
+        let error = load_with(&format!("[kubernetes]\n{keys}"), "").unwrap_err();
+        assert!(error.message.contains(message) && error.line == Some(2), "{keys}: {error}");
+    }
+    assert!(load_with(TEST, "").unwrap_err().message.contains("needs a [kubernetes] table"));
+}
+
+#[test]
+fn a_kind_file_is_honoured() {
+    let episode = of_kind_file(
+        r#"
+name: shop
+featureGates: { SomeGate: true }
+runtimeConfig: { api/alpha: true }
+networking: { podSubnet: 10.50.0.0/16, kubeProxyMode: nftables, apiServerPort: 7443 }
+kubeadmConfigPatches:
+- |
+  kind: ClusterConfiguration
+  networking: { dnsDomain: shop.local }
+  apiServer: { extraArgs: { v: "4" } }
+kubeadmConfigPatchesJSON6902:
+- group: kubeadm.k8s.io
+  version: v1beta3
+  kind: ClusterConfiguration
+  patch: "[{ op: add, path: /apiServer/certSANs/-, value: shop.example }]"
+nodes:
+- role: worker
+  image: kindest/node:v1.33.4@sha256:0123
+  labels: { tier: 1 }
+  extraPortMappings: [{ containerPort: 30080, hostPort: 8080 }]
+  extraMounts: [{ hostPath: ./crds, containerPath: /crds/, readOnly: true }]
+  kubeadmConfigPatches: ["kind: JoinConfiguration\nnodeRegistration: { kubeletExtraArgs: { max-pods: '9' } }"]
+- role: control-plane
+"#,
+    )
+    .unwrap();
+    let ((cluster, worker), (_, control)) = (node(&episode, 0), node(&episode, 1));
+    assert_eq!(episode.member_names()[..2], ["shop-worker", "shop-control-plane"]);
+    assert_eq!(
+        (cluster.api, &*cluster.pod_subnet, &*cluster.dns_domain),
+        (member_address(1), "10.50.0.0/16", "shop.local")
+    );
+    let api_server = json!({
+        "certSANs": ["localhost", "127.0.0.1", "shop.example"],
+        "extraArgs": { "feature-gates": "SomeGate=true", "runtime-config": "api/alpha=true", "v": "4" },
+    });
+    assert_eq!((&control.init[0]["apiServer"], &control.init[3]["mode"]), (&api_server, &json!("nftables")));
+    let flags = |node: &plan::Node| node.join["nodeRegistration"]["kubeletExtraArgs"].clone();
+    assert_eq!(flags(&worker), json!({ "node-ip": "10.0.0.1", "node-labels": "tier=1", "max-pods": "9" }));
+    assert_eq!(flags(&control), json!({ "node-ip": "10.0.0.2" }));
+    assert_eq!(episode.members[0].image_name.as_deref(), Some("lockstep.local/node:1.33.4"));
+    assert_eq!(episode.members[0].files[0].path, "/crds");
+    let ports = [(7443, "10.0.0.2:6443".parse().unwrap()), (8080, "10.0.0.1:30080".parse().unwrap())];
+    assert_eq!(test_of(&episode).1.ports, ports.into());
+}
+
+#[test]
+fn what_a_kind_file_cannot_have_is_refused_by_name() {
+    let cases = [
+        ("networking: { ipFamily: dual }", "ipFamily"),
+        ("networking: { disableDefaultCNI: true }", "disableDefaultCNI"),
+        ("networking: { kubeProxyMode: ipvs }", "ipvs"),
+        ("networking: { podSubnet: 10.0.0.0/16 }", "podSubnet"),
+        ("networking: { podSubnets: x }", "podSubnets"),
+        ("containerdConfigPatches: [x]", "containerdConfigPatches"),
+        ("nodes: [{ image: 'acme/node:1' }]", "acme/node:1"),
+        ("nodes: [{ image: 'kindest/node:v1.20.0' }]", "v1.20.0"),
+        ("nodes: [{ extraMounts: [{ hostPath: /dev/null, containerPath: /a }] }]", "/dev/null"),
+        ("nodes: [{ extraMounts: [{ hostPath: crds, containerPath: /a }] }]", "to write to"),
+        ("nodes: [{ extraPortMappings: [{ containerPort: 1, protocol: UDP }] }]", "extraPortMappings"),
+        ("kubeadmConfigPatches: ['{ kind: Other }']", "Other"),
+        ("kubeadmConfigPatches: ['{ kind: InitConfiguration, apiVersion: kubeadm.k8s.io/v1beta4 }']", "v1beta4"),
+        ("kubeadmConfigPatches: ['{ kind: InitConfiguration, skipPhases: [addon/kube-proxy] }']", "skipPhases"),
+        ("kubeadmConfigPatches: ['{ kind: KubeletConfiguration, cgroupDriver: systemd }']", "cgroupDriver"),
+    ];
+    for (text, name) in cases {
+        let error = of_kind_file(text).unwrap_err();
+        assert!(error.message.contains(name) && error.line == Some(2), "{text}: {error}");
+    }
+}

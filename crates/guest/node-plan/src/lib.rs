@@ -1,0 +1,104 @@
+//! What Lockstep's program on a member of a Kubernetes cluster is asked to do, and where it finds what it needs.
+//!
+//! A result holds the program together with its plans, so these types are no stored format. A node's image outlives both,
+//! and [`SYSTEM_LAYER`] has the version of its layout.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddrV4},
+};
+
+/// Where members have the program.
+pub const PROGRAM: &str = "/lockstep/lockstep-node";
+/// It holds a member's [`Plan`], as JSON.
+pub const PLAN_VARIABLE: &str = "LOCKSTEP_NODE_PLAN";
+/// Where nodes and the test have the administrator's credentials.
+pub const KUBECONFIG: &str = "/var/lib/lockstep/kubeconfig";
+/// The folder of a node's image that is the one layer of all the cluster's own images.
+pub const SYSTEM_LAYER: &str = "/usr/share/lockstep-node/v1/layer";
+/// That layer under a name for anyone to use.
+pub const SHELL_IMAGE: &str = "lockstep.local/shell:1";
+/// The name servers of pods that do not ask the cluster's DNS, and of that itself.
+pub const PODS_RESOLV_CONF: &str = "/var/lib/lockstep/resolv.conf";
+/// The addresses of `LoadBalancer` Services. It is set aside for tests of networks.
+pub const BALANCERS_SUBNET: &str = "198.18.0.0/16";
+pub const API_PORT: u16 = 6443;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Plan {
+    Node(Cluster, Node),
+    /// Stands in front of several control planes.
+    Balancer(Cluster),
+    /// Serves these images, each from its [`archive_path`].
+    Registry(Vec<String>),
+    Test(Cluster, Test),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    pub name: String,
+    /// The first makes the cluster.
+    pub control_planes: Vec<Ipv4Addr>,
+    /// The balancer, or else the only control plane.
+    pub api: Ipv4Addr,
+    pub registry: Ipv4Addr,
+    pub pod_subnet: String,
+    pub service_subnet: String,
+    pub dns_domain: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub address: Ipv4Addr,
+    /// The documents for `kubeadm init`, without the versions, which only the node's image knows.
+    pub init: Vec<Value>,
+    /// The document for `kubeadm join`.
+    pub join: Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Test {
+    /// The nodes that must be ready before the first step.
+    pub nodes: Vec<String>,
+    pub install: Vec<Step>,
+    /// The ports of its loopback that lead to nodes.
+    pub ports: BTreeMap<u16, SocketAddrV4>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// How messages name it.
+    pub title: String,
+    /// Where it runs.
+    pub folder: String,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Apply {
+        path: String,
+        is_kustomization: bool,
+        namespace: Option<String>,
+        waits: bool,
+    },
+    Helm {
+        chart: String,
+        release: String,
+        namespace: Option<String>,
+        values: Vec<String>,
+        set: BTreeMap<String, String>,
+        waits: bool,
+    },
+    Run(Vec<String>),
+}
+
+/// Where the registry has the image at this place of its plan.
+pub fn archive_path(nth: usize) -> String {
+    format!("/lockstep/images/{nth}.tar")
+}

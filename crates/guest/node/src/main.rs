@@ -1,0 +1,40 @@
+//! Lockstep's own program on the members of a Kubernetes cluster. It is static, so it runs in any image.
+//!
+//! It does what kind leaves to systemd, Docker and a few add-ons. Once a cluster is up, it waits for watches and polls nothing.
+
+mod api;
+mod balancer;
+mod credentials;
+mod node;
+mod programs;
+mod registry;
+mod routes;
+mod test;
+
+use anyhow::{Context, Result};
+use lockstep_node_plan::{PLAN_VARIABLE, Plan};
+use std::env;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let code = run().await.unwrap_or_else(|error| {
+        eprintln!("lockstep: {error:#}");
+        1
+    });
+    // The runtime would wait for its threads that read files.
+    std::process::exit(code)
+}
+
+async fn run() -> Result<i32> {
+    if env::var_os("CNI_COMMAND").is_some() {
+        return node::plugin::run();
+    }
+    let plan = env::var(PLAN_VARIABLE).context("only a member that a [kubernetes] table has made can run this")?;
+    match serde_json::from_str(&plan)? {
+        Plan::Node(cluster, node) => node::run(&cluster, &node).await?,
+        Plan::Balancer(cluster) => balancer::run(&cluster)?,
+        Plan::Registry(names) => registry::run(&names).await?,
+        Plan::Test(cluster, test) => return test::run(&cluster, &test, Vec::from_iter(env::args_os().skip(1))).await,
+    }
+    Ok(0)
+}

@@ -1,0 +1,130 @@
+//! Enforces NetworkPolicy on a node, from before a new pod's first packet.
+
+use super::{
+    images, network,
+    plugin::{NewPod, READY},
+};
+use crate::api::{self, PAUSE, Watched};
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use k8s_openapi::api::{
+    core::v1::{Namespace, Pod, PodIP},
+    networking::v1::NetworkPolicy,
+};
+use kube::{Api, Client, ResourceExt, api::ListParams};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{UnixListener, UnixStream},
+    sync::Mutex,
+    time::timeout,
+    try_join,
+};
+
+#[derive(Clone)]
+struct Sources {
+    pods: Watched<Pod>,
+    namespaces: Watched<Namespace>,
+    policies: Watched<NetworkPolicy>,
+}
+
+#[derive(Default)]
+struct Rules {
+    /// The addresses that this node has given its pods, by their uids. A pod's status lags behind.
+    addresses: HashMap<String, Vec<String>>,
+    /// The script that was last applied.
+    in_force: Option<String>,
+}
+
+fn owned<K: Clone>(all: Vec<Arc<K>>) -> Vec<K> {
+    all.into_iter().map(Arc::unwrap_or_clone).collect()
+}
+
+impl Rules {
+    async fn update(&mut self, node: &str, sources: &mut Sources) -> Result<()> {
+        let (pods, namespaces, policies) = (sources.pods.all(), sources.namespaces.all(), sources.policies.all());
+        self.addresses.retain(|uid, _| pods.iter().any(|pod| pod.metadata.uid.as_ref() == Some(uid)));
+        let mut pods = if policies.is_empty() { Vec::new() } else { owned(pods) };
+        for pod in &mut pods {
+            if let Some(addresses) = pod.metadata.uid.as_ref().and_then(|uid| self.addresses.get(uid)) {
+                let status = pod.status.get_or_insert_default();
+                // They may still say that it has no sandbox.
+                status.conditions = None;
+                status.pod_ip = addresses.first().cloned();
+                status.pod_ips = Some(addresses.iter().map(|ip| PodIP { ip: ip.clone() }).collect());
+            }
+        }
+        let script = lockstep_netpol::ruleset(node, &pods, &owned(namespaces), &owned(policies));
+        if self.in_force.as_ref() != Some(&script) {
+            network::apply_rules(&script).await.context("cannot enforce the network policies")?;
+            self.in_force = Some(script);
+        }
+        Ok(())
+    }
+}
+
+impl Sources {
+    async fn changed(&mut self) {
+        tokio::select! {
+            () = self.pods.changed() => {}
+            () = self.namespaces.changed() => {}
+            () = self.policies.changed() => {}
+        }
+    }
+
+    /// Waits until the watches have a new pod, its namespace, and the policies that the API server has there by now.
+    async fn catch_up(&mut self, client: &Client, node: &str, new: &NewPod) -> Arc<Pod> {
+        let stored = Api::<NetworkPolicy>::namespaced(client.clone(), &new.namespace);
+        let is_there = |namespace: Option<String>| namespace.as_ref() == Some(&new.namespace);
+        let is_it = |pod: &Arc<Pod>| {
+            let is_here = pod.spec.as_ref().is_some_and(|spec| spec.node_name.as_deref() == Some(node));
+            is_here && is_there(pod.namespace()) && pod.name_any() == new.name
+        };
+        loop {
+            // With no API server a pod can only be starting again, and what was last heard must do.
+            let stored = timeout(PAUSE, stored.list_metadata(&ListParams::default())).await.ok().and_then(Result::ok);
+            let stored = stored.map(|list| BTreeSet::from_iter(list.iter().map(ResourceExt::resource_version)));
+            let policies = self.policies.all().into_iter().filter(|policy| is_there(policy.namespace()));
+            let has_policies = stored.is_none_or(|it| it == policies.map(|it| it.resource_version()).collect());
+            let has_namespace = self.namespaces.all().iter().any(|it| it.name_any() == new.namespace);
+            match self.pods.all().into_iter().find(is_it) {
+                Some(pod) if has_policies && has_namespace => return pod,
+                _ => _ = timeout(PAUSE, self.changed()).await,
+            }
+        }
+    }
+}
+
+/// `new_pods` is where the CNI plugin calls.
+pub async fn enforce(client: &Client, node: &str, pods: Watched<Pod>, new_pods: UnixListener) -> Result<()> {
+    let (namespaces, policies) = try_join!(Watched::new(client), Watched::new(client))?;
+    let (sources, rules) = (Sources { pods, namespaces, policies }, Mutex::new(Rules::default()));
+    let follow = async {
+        let mut sources = sources.clone();
+        loop {
+            let round = rules.lock().await.update(node, &mut sources).await;
+            api::rest(round, sources.changed()).await;
+        }
+    };
+    let admit = async |plugin: &mut UnixStream| {
+        let (mut sources, mut request) = (sources.clone(), Vec::new());
+        plugin.read_to_end(&mut request).await?;
+        let new: NewPod = serde_json::from_slice(&request)?;
+        let pod =
+            timeout(PAUSE * 15, sources.catch_up(client, node, &new)).await.context("the node has not heard of it")?;
+        images::load_for(&pod).await;
+        let mut rules = rules.lock().await;
+        rules.addresses.extend(pod.uid().map(|uid| (uid, new.addresses)));
+        rules.update(node, &mut sources).await
+    };
+    let calls = stream::repeat(()).then(|()| new_pods.accept()).for_each_concurrent(None, async |call| {
+        let Ok((mut plugin, _)) = call else { return };
+        let answer = admit(&mut plugin).await.map_or_else(|error| format!("{error:#}").into(), |()| READY.to_vec());
+        // The runtime may have given up on the pod.
+        let _ = plugin.write_all(&answer).await;
+    });
+    tokio::join!(follow, calls).0
+}

@@ -1,0 +1,66 @@
+//! Routes to the pods of each node. All members share one subnet, so no tunnel is needed.
+
+use crate::api::{self, Watched};
+use anyhow::{Context, Result};
+use ipnet::Ipv4Net;
+use k8s_openapi::api::core::v1::Node;
+use rtnetlink::{Handle, RouteMessageBuilder};
+use std::{collections::BTreeMap, net::Ipv4Addr};
+
+/// The gateway of each subnet.
+pub type Table = BTreeMap<Ipv4Net, Ipv4Addr>;
+
+pub fn address_of(node: &Node) -> Option<Ipv4Addr> {
+    let addresses = node.status.as_ref()?.addresses.as_ref()?;
+    addresses.iter().filter(|it| it.type_ == "InternalIP").find_map(|it| it.address.parse().ok())
+}
+
+pub fn pods_of(node: &Node) -> Option<Ipv4Net> {
+    node.spec.as_ref()?.pod_cidr.as_ref()?.parse().ok()
+}
+
+pub fn to_pods<'a>(nodes: impl Iterator<Item = &'a Node>) -> Table {
+    nodes.filter_map(|node| pods_of(node).zip(address_of(node))).collect()
+}
+
+/// The routes that this program has added.
+pub struct Routes {
+    netlink: Handle,
+    added: Table,
+}
+
+impl Routes {
+    pub fn new() -> Result<Self> {
+        let (connection, netlink, _) = rtnetlink::new_connection()?;
+        tokio::spawn(connection);
+        Ok(Self { netlink, added: Table::new() })
+    }
+
+    pub async fn set(&mut self, wanted: &Table) -> Result<()> {
+        let message = |subnet: &Ipv4Net, gateway: &Ipv4Addr| {
+            let route = RouteMessageBuilder::<Ipv4Addr>::new_static();
+            route.destination_prefix(subnet.network(), subnet.prefix_len()).gateway(*gateway).build()
+        };
+        for (subnet, gateway) in Vec::from_iter(self.added.extract_if(.., |subnet, _| !wanted.contains_key(subnet))) {
+            let deleted = self.netlink.route().del(message(&subnet, &gateway)).execute().await;
+            deleted.with_context(|| format!("cannot delete the route to {subnet}"))?;
+        }
+        for (subnet, gateway) in wanted {
+            if self.added.get(subnet) != Some(gateway) {
+                let added = self.netlink.route().replace(message(subnet, gateway)).execute().await;
+                added.with_context(|| format!("cannot add a route to {subnet}"))?;
+                self.added.insert(*subnet, *gateway);
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps them as `table` has them, while nodes come and go.
+    pub async fn follow(mut self, mut nodes: Watched<Node>, table: impl Fn(&[&Node]) -> Table) -> Result<()> {
+        loop {
+            let all = nodes.all();
+            let round = self.set(&table(&Vec::from_iter(all.iter().map(|node| &**node)))).await;
+            api::rest(round, nodes.changed()).await;
+        }
+    }
+}

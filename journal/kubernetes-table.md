@@ -1,0 +1,55 @@
+# A Kubernetes cluster as one table
+
+**Problem.** Kubernetes was an example folder of shell scripts. To test one small operator took 17 copied files, root on Debian 12, renamed images and six runs.
+With the table, that operator's failure test has an episode of six lines, and its images keep their names. It passed at its first run, in 1m56s from cold on a machine at a load of 100.
+
+## Members with plans
+
+The table could have become a part of the stored episode, as Compose's `service` did. Instead each member's command is `lockstep-node`, and a variable holds its plan as JSON.
+So no stored format changed, a farm needs no upgrade, and a result replays with the very program and plans that it ran with. The price is that the command has to
+recognise such members by that variable, in order to give them their files.
+
+kubeadm's documents are written on the host, in `v1beta3` as kind's are. A kind file's patches are then plain merges, and can be refused before the boot.
+
+## Which time faults count from
+
+An episode that counts from `setup_complete` shares no boot, since a kept trunk needs a cluster time. An episode with a fixed `fork_at` shares it, but its user must guess when the
+install ends, and a sweep breaks the install itself. Neither suits all, and the meaning of `at` cannot be changed later.
+
+So faults count from the end of the install, which is the meaning that will last. An episode with no faults, branches or sweeps has no times to count, and gets a fixed `fork_at`
+at which the registry and the test start. That covers suites that ask for their faults from inside. One control plane and a worker are ready at about 30 s, and three at about 50 s.
+
+## Keeping the boot with no `date`
+
+A kept trunk serves only if no late member has a newer file, since that may be a certificate that is not valid yet. So the example needed a fixed `date`, with which
+a certificate that is made outside is never valid.
+
+The test now gets a copy of its files in which each has one fixed time, unless it may hold a credential, by the pattern that commands and variables were already checked with. A binary file
+that is no program may be a key store, and keeps its time too. Images are not searched, which the manual says. The copy is found by a hash of all the contents, so it cannot be stale.
+
+With a debug build, on the same crowded machine, a test of 18 s of cluster time took 10.6 s from the kept boot, where the boot alone takes 29 s.
+
+**A wrong guess.** One run booted again with nothing changed, and the copies were suspected. It had been given no `--real-limit`, which is part of a prefix's key.
+
+## Images
+
+| way | why not |
+|---|---|
+| Import them into each node at its boot, as `kind load` does | An edit of an image then costs a boot, and `imagePullPolicy: Always` fails. |
+| Debian's `docker-registry`, filled by `skopeo`, as in the example | It needs both on the host, and copies every layer once more. |
+| 130 lines that serve the archives in place, as containerd's mirror of every registry | Chosen. |
+
+A pod with `imagePullPolicy: Never`, as many that were written for kind have, would find nothing. Its node pulls the image while the CNI plugin holds the pod back, so the kubelet never sees it missing.
+
+containerd 1.7 passes over a `hosts.toml` that has a `server` and no `[host]` table, and asks the real registry's name. That was the one mistake in the first run.
+
+## A new pod and its policies
+
+[The rules](network-policies.md) close unknown addresses while an isolated pod awaits its own. As the last CNI plugin, the node's program knows the address before the pod runs, and puts it into the pod's status itself.
+A test of a pod's first packet then still failed, 2 times of 2: the status also said that the pod had no sandbox, which counts as awaiting. That is now cleared too.
+The plugin also lists the namespace's policies once, and waits until the watch has them, since two watches keep no order between them.
+
+## Names
+
+CoreDNS forwards to the node's `resolv.conf`, whose server is on loopback. The example replaced the `Corefile` with a list of members, and answered SERVFAIL for any other name.
+A relay of a dozen lines on the node's address keeps kubeadm's `Corefile`, and pods with `dnsPolicy: Default` work too.
