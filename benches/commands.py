@@ -90,6 +90,7 @@ def by_routes(watch: Stopwatch) -> None:
     watch.route(f"POST {CLUSTER}/faults", {"action": "heal = true"})
     watch.route(f"POST {CLUSTER}/resume", {"until_ns": 3700 * 10**9})
     watch.route(f"POST {CLUSTER}/pause")
+    watch.route(f"GET {CLUSTER}/pause?until_ns={3700 * 10**9}")
 
 
 def by_python(watch: Stopwatch, client: Farm) -> None:

@@ -1,7 +1,11 @@
 //! The flags that name a farm.
 
-use crate::exit::{Exit, Result};
-use lockstep_api::{Client, upload::Shelf};
+use crate::{
+    exit::{Exit, Result},
+    print::Printer,
+};
+use lockstep_api::{Client, Error, upload::Shelf};
+use std::{collections::BTreeSet, sync::Mutex};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Farm")]
@@ -30,7 +34,15 @@ impl Connection {
         })?;
         let token = self.token.as_deref().filter(|token| !token.is_empty());
         let token = token.ok_or_else(|| Exit::BAD_INPUT.because("the farm needs its token: set LOCKSTEP_TOKEN"))?;
-        Ok(Client::new(server, token)?.with_shelf(shelf()))
+        Ok(Client::new(server, token)?.with_shelf(shelf()).on_wait(say_why))
+    }
+}
+
+/// Each reason is said once.
+fn say_why(reason: &Error) {
+    static SAID: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    if SAID.lock().is_ok_and(|mut said| said.insert(reason.message.clone())) {
+        Printer { json: false }.waiting(reason);
     }
 }
 

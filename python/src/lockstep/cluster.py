@@ -204,7 +204,7 @@ class Cluster:
             self._status_within_reach()
 
     def _status_within_reach(self) -> Status | None:
-        """A cluster has none while its only host is lost, and may come back."""
+        """A cluster has none while it waits for a host that is lost."""
         try:
             return Status.model_validate(self._connection.glance(self._path))
         except LockstepError as error:

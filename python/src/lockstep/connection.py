@@ -4,6 +4,7 @@ import contextlib
 import ipaddress
 import itertools
 import json
+import logging
 import os
 import secrets
 import socket
@@ -19,7 +20,7 @@ import httpx
 
 from . import commands
 from .commands import background
-from .controllers import EXTENSIONS, OUT_OF_REACH, REQUEST, Controllers
+from .controllers import EXTENSIONS, OUT_OF_REACH, PING_GAP_S, REQUEST, Controllers
 from .errors import LockstepError
 from .watch import Watches
 
@@ -37,9 +38,14 @@ MOST_OVERTAKINGS = 3
 # The farm removes the clusters of a request that has this header, unless their caller then claims them.
 CLAIM = "Lockstep-Claim"
 # The requests by `POST` that are safe to repeat, as all by other methods are.
-REPEATABLE = ("/pause", "/resume", "claims")
-# How long such a request waits for another controller to take over.
+# A hold whose answer was lost runs out by itself.
+REPEATABLE = ("/pause", "/resume", "/holds")
+# Such a request is given up only after this long in which no leader has answered.
 FAILOVER_PATIENCE_S = 60.0
+# A shorter wait is no news, since a change of leader takes some seconds.
+NOTABLE_WAIT_S = 10.0
+# How the answer begins while a cluster waits for a lost host. What must not happen twice has then not happened.
+SILENT_HOST = "the farm does not hear host"
 RETRY_GAP_S = 0.2
 # Only probes tell a reply that takes long from a connection whose end was lost on the way.
 KEEP_ALIVE = [
@@ -170,48 +176,61 @@ class Connection:
 
     def make_clusters(self, path: str, body: object) -> Any:
         """What a try whose reply was lost has made is never claimed."""
-        made = self._patiently(lambda: self._ask("POST", path, json=body, headers={CLAIM: "1"})[1])
-        self.call("POST", "claims", [cluster["id"] for cluster in made])
-        return made
+        while True:
+            made = self._patiently(lambda: self._ask("POST", path, json=body, headers={CLAIM: "1"})[1])
+            if self._claim([cluster["id"] for cluster in made]):
+                return made
+
+    def _claim(self, ids: list[str]) -> bool:
+        """Gives ``False`` if the claim was lost on its way for so long that they have gone."""
+        tries = itertools.count()
+        try:
+            self._patiently(lambda: (next(tries), self._call("POST", "claims", ids, None)))
+        except LockstepError as error:
+            if error.kind != "conflict" or next(tries) == 1:
+                raise
+            return False
+        return True
 
     def call(self, method: str, path: str, body: object = None, unless: threading.Event | None = None) -> Any:
         """An order is given up, as a ``conflict``, once ``unless`` is set. Set it before the order that overrules.
 
         What is safe to repeat outlasts a change of leader. Anything else is sent once its cluster is within reach.
         """
-        if path.endswith("/resume") and not self.outlasts_farm:
-            return self._resume(path, body, unless)
+        if path.endswith("/resume") or (method == "DELETE" and "/holds/" in path):
+            return self._numbered(method, path, body, unless)
         if method != "POST" or path.endswith(REPEATABLE):
-            return self._patiently(lambda: self._call(method, path, body, unless), is_long=path.endswith("/wait"))
-        if path.endswith(("/faults", "/holds")) and not self.outlasts_farm:
+            return self._patiently(lambda: self._call(method, path, body, unless))
+        if path.endswith("/faults") and not self.outlasts_farm:
             self.call("GET", path.rpartition("/")[0])
-        return self._call(method, path, body, unless)
+        return self._patiently(lambda: self._call(method, path, body, unless), is_repeatable=False)
 
     def glance(self, cluster_path: str) -> Any:
         """Its status, or a ``conflict`` if that would have to wait for a lost host."""
         return self._patiently(lambda: self._ask("GET", cluster_path, headers={"prefer": "wait=0"})[1])
 
-    def _resume(self, path: str, body: object, unless: threading.Event | None) -> Any:
+    def _numbered(self, method: str, path: str, body: object, unless: threading.Event | None) -> Any:
         """Its tries are numbered, so that the cluster obeys only one of them."""
         order, tries = secrets.randbits(64), itertools.count()
-        return self._patiently(lambda: self._call("POST", path, body, unless, f"{order}.{next(tries)}"), is_long=True)
+        return self._patiently(lambda: self._call(method, path, body, unless, f"{order}.{next(tries)}"))
 
-    def _patiently(self, attempt: Callable[[], T], *, is_long: bool = False) -> T:
-        deadline = None
+    def _patiently(self, attempt: Callable[[], T], *, is_repeatable: bool = True) -> T:
+        began, said = None, set()
         while True:
-            began = time.monotonic()
             try:
                 return attempt()
             except LockstepError as error:
-                # No other controller takes a temporary farm over.
-                if error.kind != "unavailable" or self.outlasts_farm or not self._has_answered:
+                awaits_host = str(error).startswith(SILENT_HOST)
+                # No other controller takes a temporary farm over, and no network lies before it.
+                may_pass = is_repeatable and self._has_answered and not self.outlasts_farm
+                if error.kind != "unavailable" or not (awaits_host or may_pass):
                     raise
-                now = time.monotonic()
-                # A long wait can outlast several leaders.
-                was_served = is_long and self._controllers.served_at - began > FAILOVER_PATIENCE_S / 4
-                if deadline is None or was_served:
-                    deadline = now + FAILOVER_PATIENCE_S
-                if now > deadline or self._closed.wait(RETRY_GAP_S):
+                began = time.monotonic() if began is None else began
+                if (awaits_host or time.monotonic() - began >= NOTABLE_WAIT_S) and str(error) not in said:
+                    said.add(str(error))
+                    logging.getLogger("lockstep").warning("waiting: %s", error)
+                is_led = self._controllers.has_been_led(since=began, within_s=FAILOVER_PATIENCE_S)
+                if not is_led or self._closed.wait(PING_GAP_S if awaits_host else RETRY_GAP_S):
                     self._has_answered = False
                     raise
 

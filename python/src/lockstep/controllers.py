@@ -22,6 +22,9 @@ CHOICE_GAP_S = 0.1
 # A controller that keeps a request waiting is asked this often whether it is alive, and must say so in time.
 WATCH_GAP_S = 1.0
 STALL_S = 3.0
+PING_GAP_S = 1.0
+# Comes with the answer to a ping if nobody leads, and the farm can only be read.
+LEADERLESS = "Lockstep-Leaderless"
 # Has a request's number. The request is lost once the farm has denied so often in a row that it has it.
 REQUEST = "Lockstep-Request"
 MOST_DENIALS = 15
@@ -48,8 +51,7 @@ class Controllers:
         self.urls = urls
         self._http = http
         self._chosen, self._trusted_until = urls[0], 0.0
-        self.served_at = 0.0
-        """When the farm last said that it was at work on a long request."""
+        self._led_at = self._pinged_at = 0.0
 
     def doubt(self) -> None:
         self._trusted_until = 0.0
@@ -60,17 +62,34 @@ class Controllers:
             self._chosen, self._trusted_until = url, time.monotonic() + TRUST_S
         return self._chosen
 
-    def unless_stalled(self, url: str, request: int, work: Callable[[], T]) -> T:
-        """Waits for something from a controller, unless that stalls while another does not, even behind one balancer.
+    def has_been_led(self, *, since: float, within_s: float) -> bool:
+        """Whether a leader has answered within this time, counted from ``since`` at the earliest, or answers now."""
 
-        The questions also let a lone controller hear this caller. While it hears nobody, it reports no host as lost.
-        """
+        def is_recent() -> bool:
+            return time.monotonic() - max(since, self._led_at) < within_s
+
+        if not is_recent() or time.monotonic() - max(since, self._pinged_at) >= PING_GAP_S:
+            pings = as_completed([_begin(partial(self._is_led, url)) for url in self.urls])
+            is_led, self._pinged_at = any(ping.result() for ping in pings), time.monotonic()
+            if is_led:
+                self._led_at = time.monotonic()
+                return True
+        return is_recent()
+
+    def _is_led(self, url: str) -> bool:
+        with contextlib.suppress(httpx.HTTPError):
+            answer = self._http.get(f"{url}/v1/ping", timeout=STALL_S, extensions=EXTENSIONS)
+            return answer.is_success and LEADERLESS not in answer.headers
+        return False
+
+    def unless_stalled(self, url: str, request: int, work: Callable[[], T]) -> T:
+        """Waits for something from a controller, unless that stalls while another does not, even behind a balancer."""
         answer, others, denials = _begin(work), [other for other in self.urls if other != url], 0
         while not wait([answer], WATCH_GAP_S).done:
             is_alive = self._first([url], "healthz", STALL_S)
             if is_alive and (has_it := self._has(url, request)) is not None:
                 denials = 0 if has_it else denials + 1
-                self.served_at = time.monotonic() if has_it else self.served_at
+                self._led_at = time.monotonic()
             if (denials >= MOST_DENIALS if is_alive else self._first(others, "healthz")) and not answer.done():
                 self.doubt()
                 raise httpx.ReadTimeout(f"{url} has stalled")

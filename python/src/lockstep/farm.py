@@ -70,6 +70,7 @@ class Farm:
         date: str | None = None,
         computing: Literal["charged", "free"] | None = None,
         real_limit: float | None = None,
+        patience: float | None = None,
         vars: Mapping[str, object] | None = None,
         images: str | os.PathLike[str] | None = None,
         keep: bool = False,
@@ -78,11 +79,13 @@ class Farm:
         """Starts an episode file's cluster, and returns with it paused at ``until``.
 
         Only with ``keep`` does it outlive this process. With ``fresh`` it boots, and uses no stored trunk.
+        It and its forks fail once a host of theirs has been silent for ``patience`` seconds, by default 600.
         The other arguments override the file.
         A file from ``Cluster.save`` takes none of those, and starts at its own clock unless ``until`` is later.
         """
         limit = None if real_limit is None else f"{nanoseconds(real_limit)}ns"
         flags = _flags(vars, seed=seed, date=date, computing=computing, real_limit=limit, images=images)
+        flags += [] if patience is None else [f"--patience={nanoseconds(patience)}ns"]
         cluster = self._start("start", episode, until, spread, keep, *flags, *["--fresh"] * fresh)
         saved_at_ns = _saved_at_ns(episode)
         cluster._since_ns = saved_at_ns or 0

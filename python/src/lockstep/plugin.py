@@ -39,6 +39,7 @@ class _Prefix:
     seed: int | None = None
     vars: Mapping[str, object] | None = dataclasses.field(default=None, compare=False)
     images: Path | None = None
+    patience: float | None = None
     flags: frozenset[str] = dataclasses.field(init=False)
 
     def __post_init__(self) -> None:
@@ -86,7 +87,7 @@ class _Boots:
         return boot.fork()
 
     def _boot(self, prefix: _Prefix) -> Cluster:
-        overrides = {name: getattr(prefix, name) for name in ("until", "spread", "seed", "vars", "images")}
+        overrides = {name: getattr(prefix, name) for name in ("until", "spread", "seed", "vars", "images", "patience")}
         with contextlib.ExitStack() as unless_ready:
             source = unless_ready.enter_context(self._farm.start(prefix.file, fresh=self._fresh, **overrides))
             if prefix.setup:
@@ -122,7 +123,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line(
         "markers",
-        "episode(file, until=0, setup=None, spread=None, seed=None, vars=None, images=None): "
+        "episode(file, until=0, setup=None, spread=None, seed=None, vars=None, images=None, patience=None): "
         "the `cluster` fixture is a fork of this episode, "
         "made after it has run to `until` seconds and been passed to `setup`",
     )

@@ -60,6 +60,9 @@ pub enum Command {
         /// Boot, even if a stored trunk lies on the way to --until
         #[arg(long)]
         fresh: bool,
+        /// Fail the cluster and its forks once a host of theirs has been silent for this long [default: 10m]
+        #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
+        patience: Option<u64>,
         #[command(flatten)]
         ownership: Ownership,
         #[command(flatten)]
@@ -153,8 +156,9 @@ pub enum Command {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Start { file, until, fresh, ownership: Ownership { owner }, overrides, farm } => {
-                let cluster = start::start(&file, until, fresh, owner, &overrides, &farm, printer).await?;
+            Self::Start { file, until, fresh, patience, ownership: Ownership { owner }, overrides, farm } => {
+                let terms = start::Terms { until_ns: until, fresh, patience_ns: patience, owner };
+                let cluster = start::start(&file, terms, &overrides, &farm, printer).await?;
                 printer.value(&cluster, || cluster.id)?;
                 check_reached(&cluster, until)?;
             }

@@ -10,17 +10,23 @@ use lockstep_api::{Cluster, ErrorKind, Owner, StartRequest, saved::is_saved_clus
 use lockstep_episode::Programs;
 use std::path::Path;
 
+pub struct Terms {
+    pub until_ns: Option<u64>,
+    pub fresh: bool,
+    pub patience_ns: Option<u64>,
+    pub owner: Option<Owner>,
+}
+
 pub async fn start(
     file: &Path,
-    until_ns: Option<u64>,
-    fresh: bool,
-    owner: Option<Owner>,
+    Terms { until_ns, fresh, patience_ns, owner }: Terms,
     overrides: &Overrides,
     farm: &Connection,
     printer: Printer,
 ) -> Result<Cluster> {
     if !is_saved_cluster(file) {
         let (mut episode, client) = (overrides.load(file, Programs::OnTheFarm).await?, farm.client()?);
+        episode.patience_ns = patience_ns.or(episode.patience_ns);
         if !episode.branches.is_empty() && !printer.json {
             printer.notice("this is the episode's trunk, with no branch's faults; --branch NAME starts a branch");
         }
@@ -28,7 +34,7 @@ pub async fn start(
         printer.left_out(&written::left_out_by(&client, []).upload(std::slice::from_mut(&mut episode)).await?);
         return Ok(client.start(&StartRequest { episode, snapshots: Vec::new(), until_ns, owner, fresh }).await?);
     }
-    if *overrides != Overrides::default() {
+    if *overrides != Overrides::default() || patience_ns.is_some() {
         return Err(Failure::bad_path(file)("it is a saved cluster, whose episode no flag can change"));
     }
     let (client, name) = (farm.client()?, file.display());

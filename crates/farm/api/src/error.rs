@@ -68,6 +68,7 @@ impl From<&std::io::Error> for ErrorKind {
 }
 
 const FROM_PROXY: &str = "a proxy answered";
+const SILENT_HOST: &str = "the farm does not hear host";
 
 impl Error {
     /// What something in front of a controller says when it gets no answer from that.
@@ -78,6 +79,15 @@ impl Error {
     /// Whether it began as one of those. While the controller is known to work, that is no outage, and may never pass.
     pub fn is_from_proxy(&self) -> bool {
         self.kind == ErrorKind::Unavailable && self.message.contains(FROM_PROXY)
+    }
+
+    /// What a request gets whose cluster waits for a lost host. One that must not happen twice has then not happened.
+    pub fn of_silent_host(name_and_advice: impl std::fmt::Display) -> Self {
+        ErrorKind::Unavailable.because(format!("{SILENT_HOST} {name_and_advice}"))
+    }
+
+    pub fn is_of_silent_host(&self) -> bool {
+        self.kind == ErrorKind::Unavailable && self.message.starts_with(SILENT_HOST)
     }
 
     /// Describes an error and all its causes, since libraries often keep the useful part in the last one.

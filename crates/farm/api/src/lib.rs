@@ -34,8 +34,8 @@ pub use batch::{
     BATCH_STAMP, Batch, BatchState, Canceller, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine, check_labels,
 };
 pub use client::{
-    ByteStream, CLAIM_HEADER, Client, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER,
-    MOMENT_HEADER, Movement, REQUEST_HEADER, TRY_HEADER, json_lines,
+    AGENT_HEADER, ByteStream, CLAIM_HEADER, Client, IDLE_CONNECTION_LIFE, LEADERLESS_HEADER, LIFELINE_HEADER,
+    LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, MOMENT_HEADER, Movement, REQUEST_HEADER, TRY_HEADER, json_lines,
 };
 pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,

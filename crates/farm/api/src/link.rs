@@ -241,6 +241,11 @@ pub enum Request {
         team: crate::Team,
         target: Target,
     },
+    /// [`Command::Release`] for a caller that may repeat its `order`. A repeat gets the answer of the first try.
+    ReleaseOnce {
+        order: u64,
+        lease: u64,
+    },
 }
 
 /// What a running part can be asked to do.

@@ -10,13 +10,12 @@ use crate::{
     unled::Unled,
 };
 use lockstep_api::{Error, ErrorKind, FarmId, Result};
+use lockstep_liveness::{self as liveness, Rival};
 use lockstep_state::{Appender, Candidate, Follower, LEASE, LOOK_GAP, RENEWAL, Records, State, Writer};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-/// An agent that has no link tries each controller in turn, well within this.
-const DIAL_MEMORY: Duration = Duration::from_secs(5);
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// The term's lease is renewed meanwhile, so nobody else can lead either.
 const MARK_PATIENCE: Duration = Duration::from_secs(10);
@@ -60,6 +59,7 @@ pub struct Election<'a> {
     followed: Option<String>,
     /// The nonce of a term to cut short.
     replacing: Option<u64>,
+    rival: Rival,
     /// Some servers take many seconds over the probe, for which no takeover should wait.
     probing: Option<AbortOnDropHandle<()>>,
 }
@@ -78,6 +78,7 @@ impl<'a> Election<'a> {
             clash: None,
             followed: None,
             replacing: None,
+            rival: Rival::default(),
             probing: None,
         }
     }
@@ -160,7 +161,7 @@ impl<'a> Election<'a> {
             AbortOnDropHandle::new(tokio::spawn(async move { drop(objects.probe().await) }))
         });
 
-        let (opening, hears_no_host) = (identity.opening(state), farm::hears_no_host(state));
+        let (opening, reach) = (identity.opening(state), farm::stored_reach(state));
         let nonce = state.nonce();
         self.replacing.take_if(|term| *term != nonce);
         // Only a term of its own can tell the farm of those.
@@ -172,13 +173,28 @@ impl<'a> Election<'a> {
         if let Some(Candidate { url: leader, .. }) =
             self.follower.rival_of(&candidate).filter(|_| self.replacing.is_none())
         {
-            if !(hears_no_host && self.controller.should_replace(leader).await) {
-                return Ok(Step::Follow(leader.clone()));
+            let (controller, now) = (self.controller, self.controller.since.elapsed());
+            let petitioners = controller.petitioners.lock().count(now);
+            match self.rival.step(now, nonce, reach, petitioners) {
+                liveness::Step::Follow => return Ok(Step::Follow(leader.clone())),
+                liveness::Step::Probe => {
+                    if controller.probe(leader, "healthz").await.is_some() {
+                        return Ok(Step::Follow(leader.clone()));
+                    }
+                    self.rival.note_no_answer(controller.since.elapsed(), nonce);
+                    // Finding that out has taken so long that the log has moved on.
+                    return Ok(Step::LookAgain);
+                }
+                liveness::Step::TakeOver => {
+                    tracing::warn!(
+                        url = leader,
+                        petitioners,
+                        reach,
+                        "the leader is out of reach, and more agents ask here"
+                    );
+                    self.replacing = Some(nonce);
+                }
             }
-            tracing::warn!(url = leader, "neither agents nor this controller can reach the leader");
-            // Finding that out has taken so long that the log has moved on.
-            self.replacing = Some(nonce);
-            return Ok(Step::LookAgain);
         }
         let claimed = async {
             let is_sound = self.check_fit(last.as_ref()).await?;
@@ -293,12 +309,6 @@ impl Controller {
             _ if error.kind == ErrorKind::Damaged => Err(error.kind.because(format!("{error}. {GONE_BACK}"))),
             _ => Err(error),
         }
-    }
-
-    /// A leader that reaches only the store would go on renewing its lease, and fence hosts that are healthy.
-    async fn should_replace(&self, leader: &str) -> bool {
-        let is_dialled = self.last_request.lock().is_some_and(|then| then.elapsed() < DIAL_MEMORY);
-        is_dialled && self.probe(leader, "healthz").await.is_none()
     }
 
     async fn probe(&self, controller: &str, path: &str) -> Option<String> {

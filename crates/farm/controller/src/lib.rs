@@ -37,16 +37,9 @@ use election::Election;
 use farm::Leader;
 use journal::Journal;
 use lockstep_api::{Client, Error, Result};
+use lockstep_liveness::Petitioners;
 use metrics::Metrics;
-use std::{
-    convert::Infallible,
-    net::TcpListener,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{convert::Infallible, net::TcpListener, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 
 pub struct Config {
@@ -58,7 +51,7 @@ pub struct Config {
     pub retention: Duration,
     /// Episodes may name files that were not uploaded. It suits only a farm that is all on its one caller's machine.
     pub shares_files: bool,
-    /// Agents run beside the controller, so no cut can silence every host.
+    /// It has started agents on its own machine.
     pub has_own_hosts: bool,
     /// Its machine's, within the limits of its control group.
     pub memory_bytes: u64,
@@ -103,10 +96,9 @@ struct Controller {
     metrics: Metrics,
     /// For passing requests on to the leader.
     peers: Client,
-    /// When an agent or a caller last asked it anything.
-    last_request: parking_lot::Mutex<Option<Instant>>,
-    /// How many requests wait for the beginning of their answers.
-    open_requests: AtomicUsize,
+    since: Instant,
+    /// The agents that have lately asked it anything, at times that count from then.
+    petitioners: parking_lot::Mutex<Petitioners<String>>,
 }
 
 impl Controller {
@@ -114,19 +106,8 @@ impl Controller {
         let credentials = Credentials::from_token(&config.token);
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
         let metrics = Metrics::new(config.objects.carried.clone());
-        let (last_request, open_requests) = Default::default();
-        Ok(Arc::new(Self { config, credentials, role, metrics, peers, last_request, open_requests }))
-    }
-
-    fn note_request(&self) {
-        *self.last_request.lock() = Some(Instant::now());
-    }
-
-    /// The request is open until this is dropped.
-    fn open_request(&self) -> impl Drop {
-        self.note_request();
-        self.open_requests.fetch_add(1, Relaxed);
-        scopeguard::guard(&self.open_requests, |open| _ = open.fetch_sub(1, Relaxed))
+        let (since, petitioners) = (Instant::now(), <_>::default());
+        Ok(Arc::new(Self { config, credentials, role, metrics, peers, since, petitioners }))
     }
 }
 

@@ -53,3 +53,8 @@ pub const DEFAULT_OUTPUT_BYTES: u64 = 2 << 30;
 pub const BRANCHES_PER_TRUNK: u32 = 50;
 /// The most paths in a member's `follow`.
 pub const MAX_FOLLOWED_PATHS: usize = 64;
+
+/// For how long a caller's cluster waits for a silent host, unless it says otherwise.
+pub const DEFAULT_PATIENCE_NS: u64 = 600_000_000_000;
+/// A farm counts no host as lost any sooner.
+pub const LEAST_PATIENCE_NS: u64 = 10_000_000_000;

@@ -30,6 +30,9 @@ pub struct Episode {
     /// Taking this much real time ends the episode as incomplete.
     #[serde(default)]
     pub real_limit_ns: Option<u64>,
+    /// For how much real time a caller's cluster waits for a host that is silent. It changes no run.
+    #[serde(default)]
+    pub patience_ns: Option<u64>,
     /// All chance comes from it. Without it, the farm draws one when it accepts the episode.
     #[serde(default)]
     pub seed: Option<u64>,
@@ -365,6 +368,7 @@ impl Episode {
             name: name.into(),
             limit_ns: limits::DEFAULT_LIMIT_NS,
             real_limit_ns: None,
+            patience_ns: None,
             seed: None,
             date_ns: None,
             computing: Computing::Charged,
@@ -473,6 +477,11 @@ impl Episode {
             cues: self.cues.clone(),
             ..*self
         }
+    }
+
+    /// For how long a caller's cluster waits for a host that is silent.
+    pub fn patience(&self) -> std::time::Duration {
+        std::time::Duration::from_nanos(self.patience_ns.unwrap_or(crate::limits::DEFAULT_PATIENCE_NS))
     }
 
     /// Every image, file and recording, for a client to upload or an agent to fetch.

@@ -65,6 +65,7 @@ impl Past {
             signs,
             cues: Vec::new(),
             contents: None,
+            patience_ns: None,
             as_branch,
             follow,
             mute,

@@ -83,6 +83,14 @@ impl Episode {
         require!(self.limit_ns > 0, "limit", "the limit is zero", "give the cluster time that the episode may take");
         check_duration("limit", self.limit_ns)?;
         require!(self.real_limit_ns != Some(0), "real_limit", "`real_limit` is zero", "give a time, or remove it");
+        let is_patient = self.patience_ns.is_none_or(|patience_ns| patience_ns >= crate::limits::LEAST_PATIENCE_NS);
+        require!(
+            is_patient,
+            "patience",
+            "`patience` is under 10s",
+            "no host counts as lost sooner, so give at least that"
+        );
+        check_duration("patience", self.patience_ns.unwrap_or(0))?;
         check_duration("real_limit", self.real_limit_ns.unwrap_or(0))?;
         require!(self.date_ns <= Some(MAX_DATE_NS), "date", "the date is too late", "use a date from 1970 to 2199");
         require!(

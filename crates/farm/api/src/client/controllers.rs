@@ -162,8 +162,7 @@ impl Client {
         let count = self.servers.len();
         let is_alive = async |choice: usize| {
             let url = self.servers[choice % count].join("/healthz").expect("an HTTP URL has a path");
-            // The token tells the controller that a caller still reaches it, and so that a silent host is to blame.
-            self.http.get(url).bearer_auth(&self.token).timeout(STALL).send().await
+            self.http.get(url).timeout(STALL).send().await
         };
         let stall = async {
             let mut unreachable_since = None;

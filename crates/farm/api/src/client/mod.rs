@@ -7,6 +7,7 @@ mod logs;
 mod moving;
 mod objects;
 mod operations;
+mod patience;
 mod teams;
 mod verdicts;
 
@@ -64,6 +65,11 @@ pub const LOST_MEMBERS_HEADER: &str = "lockstep-lost-members";
 /// Comes with the answer to a ping. The leader refuses an order that has it if another has come for its subject since.
 pub const MOMENT_HEADER: &str = "lockstep-moment";
 
+/// Comes with the answer to a ping if nobody leads, and the farm can only be read.
+pub const LEADERLESS_HEADER: &str = "lockstep-leaderless";
+/// An agent's requests have its host's name, so that each controller knows how many agents reach it.
+pub const AGENT_HEADER: &str = "lockstep-agent";
+
 /// For every pool of connections, so that what a burst opened is soon given back. A pool looks only once in this time,
 /// so one may stay for twice as long.
 pub const IDLE_CONNECTION_LIFE: Duration = Duration::from_secs(10);
@@ -71,8 +77,6 @@ pub const IDLE_CONNECTION_LIFE: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon a controller whose machine has vanished is noticed.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a request that is safe to repeat waits for another controller to take over.
-const FAILOVER_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a request that is safe to repeat waits for a farm that answers nothing else either,
 const ANSWER_PATIENCE: Duration = Duration::from_secs(20);
 /// and for one that does, and may be reading a slow store.
@@ -103,6 +107,9 @@ pub struct Client {
     lifelines: Arc<lifeline::Lifelines>,
     routes: Arc<objects::Routes>,
     token: Arc<str>,
+    is_agents: bool,
+    /// Is told why a request keeps waiting.
+    on_wait: fn(&Error),
     shelf: Shelf,
     /// For a farm that reads the shelf itself, the archives that it needs.
     lent: Option<Arc<Mutex<HashMap<String, Archive>>>>,
@@ -112,12 +119,24 @@ pub struct Client {
 impl Client {
     /// `servers` is one controller's URL, or several with commas between them. Nothing is sent yet.
     pub fn new(servers: &str, token: &str) -> Result<Self> {
+        Self::with_headers(servers, token, header::HeaderMap::new())
+    }
+
+    /// The same, for the agent of this host.
+    pub fn for_agent(servers: &str, token: &str, host: &str) -> Result<Self> {
+        let host = HeaderValue::from_str(host).map_err(|error| ErrorKind::BadInput.because(error))?;
+        let headers = [(HeaderName::from_static(AGENT_HEADER), host)].into_iter().collect();
+        Ok(Self { is_agents: true, ..Self::with_headers(servers, token, headers)? })
+    }
+
+    fn with_headers(servers: &str, token: &str, headers: header::HeaderMap) -> Result<Self> {
         let servers = servers.split(',').map(parse_server).collect::<Result<_>>()?;
         let tls = tls::api_client_config(token);
         let builder = || {
             reqwest::Client::builder()
                 .tls_backend_preconfigured(tls.clone())
                 .no_proxy()
+                .default_headers(headers.clone())
                 .pool_idle_timeout(IDLE_CONNECTION_LIFE)
                 .connect_timeout(CONNECT_TIMEOUT)
                 .tcp_keepalive(KEEP_ALIVE_GAP)
@@ -136,6 +155,8 @@ impl Client {
             lifelines: Arc::new(lifeline::Lifelines::new()),
             routes: Arc::default(),
             token: token.into(),
+            is_agents: false,
+            on_wait: |_| {},
             shelf: Shelf::default(),
             lent: None,
             unwanted: None,
@@ -155,6 +176,11 @@ impl Client {
     /// The same, with another token of the same farm.
     pub fn with_token(self, token: &str) -> Self {
         Self { token: token.into(), ..self }
+    }
+
+    /// Has this called with the reason, each time that a request which has long been waiting is sent again.
+    pub fn on_wait(self, on_wait: fn(&Error)) -> Self {
+        Self { on_wait, ..self }
     }
 
     /// Keeps large uploads here, for later commands.
@@ -295,26 +321,6 @@ impl Client {
         }))
     }
 
-    /// Repeats something that is safe to repeat, while the farm changes controllers.
-    pub async fn patiently<T, F: Future<Output = Result<T>>>(&self, mut attempt: impl FnMut() -> F) -> Result<T> {
-        let (mut first_failure, mut untried) = (None, self.servers.len());
-        loop {
-            untried = untried.saturating_sub(1);
-            match attempt().await {
-                Err(error)
-                    if error.kind == ErrorKind::Unavailable
-                        && (untried > 0
-                            || self.answered.load(Ordering::Relaxed)
-                            || self.hung_up.load(Ordering::Relaxed))
-                        && first_failure.get_or_insert_with(Instant::now).elapsed() < FAILOVER_PATIENCE =>
-                {
-                    tokio::time::sleep(RETRY_GAP).await;
-                }
-                result => return result,
-            }
-        }
-    }
-
     /// Sends a request that is safe to repeat, and reads its JSON answer.
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
         let request = numbered(request);
@@ -374,10 +380,6 @@ impl Client {
         self.ask(|| self.request(Method::GET, path)).await
     }
 
-    async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
-        json(self.send(|| self.request(Method::POST, path).json(body)).await?).await
-    }
-
     /// The body of a `GET`, as it arrives.
     pub async fn download(&self, path: &[&str], query: &(impl Serialize + ?Sized)) -> Result<ByteStream> {
         Ok(self.download_with_headers(path, query, header::HeaderMap::new()).await?.1)
@@ -422,7 +424,7 @@ impl Client {
 
     /// Opens a WebSocket that speaks frames, and is cut if its controller stalls.
     async fn frames(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(FrameSink, FrameStream)> {
-        let (socket, from) = self.open_socket(path, query).await?;
+        let (socket, from) = self.once_within_reach(|| self.open_socket(path, query)).await?;
         let ((sink, frames), lifeline) = (socket::frames(socket), self.lifeline(&from.url));
         let frames = frames.inspect(move |_| {
             let _ = &lifeline;

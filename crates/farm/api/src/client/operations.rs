@@ -7,8 +7,8 @@ use crate::{
 };
 use futures_util::stream::BoxStream;
 use lockstep_episode::Episode;
-use reqwest::Method;
 use reqwest::header::HeaderMap;
+use reqwest::{Method, StatusCode};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     convert::identity,
@@ -19,6 +19,8 @@ use std::{
 
 /// The HTTP libraries take none that is longer.
 const MAX_URL_BYTES: usize = 65_534;
+
+const JOINING_PATIENCE: Duration = Duration::from_secs(90);
 
 /// A try whose reply was lost may have been obeyed, which changes what the next is told.
 #[derive(Default)]
@@ -92,22 +94,44 @@ impl Client {
 impl Client {
     /// Starts a cluster for the caller to work with. It is not run again if it loses a host.
     pub async fn start(&self, request: &StartRequest) -> Result<Cluster> {
-        // What an earlier try has left is never claimed.
-        let cluster = self.patiently(|| self.make_clusters(&["clusters"], request)).await?;
-        self.claim(std::slice::from_ref(&cluster)).await.map(|()| cluster)
+        loop {
+            let (has_settled, mut cluster): (_, Cluster) = self.make_clusters(&["clusters"], request).await?;
+            if let Some(until_ns) = request.until_ns.filter(|_| !has_settled) {
+                let path = ["clusters", &cluster.id.to_string(), "pause"];
+                cluster = match self
+                    .ask_at_length(|| self.request(Method::GET, &path).query(&[("until_ns", until_ns)]))
+                    .await
+                {
+                    // Nobody has asked after it for too long.
+                    Err(error) if error.kind == ErrorKind::NotFound => continue,
+                    settled => settled?,
+                };
+            }
+            if self.claim(std::slice::from_ref(&cluster)).await? {
+                return Ok(cluster);
+            }
+        }
     }
 
-    /// A proxy may pass a request on when its caller has gone, so the farm keeps new clusters only if they are claimed.
-    async fn make_clusters<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
-        json(self.send(|| self.request(Method::POST, path).header(CLAIM_HEADER, 1).json(body)).await?).await
+    /// A proxy may pass a request on when its caller has gone, so the farm keeps new clusters only if they are claimed, which
+    /// those of an earlier try never are. It also says whether they have got to where they were asked to pause.
+    async fn make_clusters<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<(bool, T)> {
+        let request = || self.request(Method::POST, path).header(CLAIM_HEADER, 1).header("prefer", "respond-async");
+        self.patiently(|| async {
+            let response = self.send(|| request().json(body)).await?;
+            Ok((response.status() != StatusCode::ACCEPTED, json(response).await?))
+        })
+        .await
     }
 
-    async fn claim(&self, clusters: &[Cluster]) -> Result<()> {
-        let ids = Vec::from_iter(clusters.iter().map(|cluster| cluster.id));
-        match self.ask::<()>(|| self.request(Method::POST, &["claims"]).json(&ids)).await {
+    /// Gives `false` if the claim was lost on its way for so long that they have gone.
+    async fn claim(&self, clusters: &[Cluster]) -> Result<bool> {
+        let (ids, tries) = (Vec::from_iter(clusters.iter().map(|cluster| cluster.id)), Tries::default());
+        match self.ask::<()>(|| tries.count(self.request(Method::POST, &["claims"]).json(&ids))).await {
+            Err(error) if error.kind == ErrorKind::Conflict && tries.are_several() => Ok(false),
             // An earlier release has no such path, and keeps them anyway.
             Err(error) if error.kind != ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
+            _ => Ok(true),
         }
     }
 
@@ -127,30 +151,13 @@ impl Client {
 
     /// Returns when the cluster has a report.
     pub async fn wait(&self, id: ClusterId) -> Result<Cluster> {
-        self.await_answer(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await
+        self.ask_at_length(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await
     }
 
     /// Fails unless the member exists, and may then wait for its cluster's end. It needs only the right `exec`.
     pub async fn check_ports(&self, id: ClusterId, member: &str, until_end: bool) -> Result<()> {
         let path = ["clusters", &id.to_string(), "members", member, "ports"];
-        self.await_answer(|| self.request(Method::GET, &path).query(&[("until_end", until_end)])).await
-    }
-
-    async fn await_answer<T: serde::de::DeserializeOwned>(
-        &self,
-        request: impl Fn() -> reqwest::RequestBuilder,
-    ) -> Result<T> {
-        self.outlasting(|| self.ask_at_length(&request)).await
-    }
-
-    async fn outlasting<T, F: Future<Output = Result<T>>>(&self, wait: impl Fn() -> F) -> Result<T> {
-        loop {
-            match wait().await {
-                // A long wait can outlast several leaders, so it gives up only if the farm stays away.
-                Err(error) if error.kind == ErrorKind::Unavailable && self.grant().await.is_ok() => {}
-                ended => return ended,
-            }
-        }
+        self.ask_at_length(|| self.request(Method::GET, &path).query(&[("until_end", until_end)])).await
     }
 
     pub async fn remove(&self, id: ClusterId) -> Result<()> {
@@ -183,7 +190,7 @@ impl Client {
         // The cluster obeys only one of the tries.
         let order = || tries.count(async { json(self.order_again(&request, &named_none).await?).await });
         let had_ended = before.as_ref().is_some_and(|before| before.report.is_some());
-        match self.outlasting(|| self.patiently(order)).await {
+        match self.patiently(order).await {
             // An earlier try may have run it to its end.
             Err(error) if tries.are_several() && !had_ended && error.kind == ErrorKind::Conflict => {
                 Some(self.status(id).await?).filter(|cluster| cluster.report.is_some()).ok_or(error)
@@ -195,19 +202,24 @@ impl Client {
     /// Makes all the copies or none. Each one's `clock_ns` is the reading at the fork.
     pub async fn fork(&self, id: ClusterId, request: ForkRequest) -> Result<Vec<Cluster>> {
         let path = ["clusters", &id.to_string(), "forks"];
-        let copies: Vec<_> = self.patiently(|| self.make_clusters(&path, &request)).await?;
-        self.claim(&copies).await.map(|()| copies)
+        loop {
+            let (_, copies): (_, Vec<_>) = self.make_clusters(&path, &request).await?;
+            if self.claim(&copies).await? {
+                return Ok(copies);
+            }
+        }
     }
 
     /// Returns when a fault such as `kill = "etcd3"` is in force.
     pub async fn fault(&self, id: ClusterId, action: &str) -> Result<Reading> {
         let (path, body) = (["clusters", &id.to_string(), "faults"], FaultRequest { action: action.to_owned() });
-        json(self.order(|| self.request(Method::POST, &path).json(&body)).await?).await
+        json(self.once_within_reach(|| self.order(|| self.request(Method::POST, &path).json(&body))).await?).await
     }
 
-    /// Returns once no warp can begin.
+    /// Returns once no warp can begin. A hold whose answer was lost runs out by itself.
     pub async fn hold(&self, id: ClusterId, lease_ms: u32) -> Result<Hold> {
-        self.post(&["clusters", &id.to_string(), "holds"], &HoldRequest { lease_ms, run: false, yields: false }).await
+        let body = HoldRequest { lease_ms, run: false, yields: false };
+        self.ask_at_length(|| self.request(Method::POST, &["clusters", &id.to_string(), "holds"]).json(&body)).await
     }
 
     /// Starts a hold's lease again. It fails with [`ErrorKind::Conflict`] if the hold was lost.
@@ -221,7 +233,8 @@ impl Client {
     /// Ends a hold. Success shows that it lasted until the reading given.
     pub async fn release(&self, id: ClusterId, hold: u64) -> Result<Reading> {
         let path = ["clusters", &id.to_string(), "holds", &hold.to_string()];
-        json(self.send(|| self.request(Method::DELETE, &path)).await?).await
+        // All its tries get the answer of the first that arrives.
+        self.ask_at_length(|| self.request(Method::DELETE, &path)).await
     }
 
     /// Renews a hold for as long as it is awaited, and returns only to say that the hold was lost.
@@ -315,9 +328,11 @@ impl Client {
         self.get(&["hosts"]).await
     }
 
-    /// Returns once at least this many hosts are up.
+    /// Returns once at least this many hosts are up, and fails if they are not up soon.
     pub async fn await_hosts(&self, up: usize) -> Result<Vec<Host>> {
-        self.ask_at_length(|| self.request(Method::GET, &["hosts"]).query(&[("up", up)])).await
+        let joined = self.ask_at_length(|| self.request(Method::GET, &["hosts"]).query(&[("up", up)]));
+        let late = |_| ErrorKind::Unavailable.because(format!("fewer than {up} hosts are up"));
+        tokio::time::timeout(JOINING_PATIENCE, joined).await.map_err(late)?
     }
 
     pub async fn drain(&self, name: &str, request: DrainRequest) -> Result<Host> {

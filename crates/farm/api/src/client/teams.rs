@@ -20,7 +20,7 @@ impl Client {
 
     pub async fn create_token(&self, grant: &Grant) -> Result<NewToken> {
         self.await_leader().await?;
-        self.post(&["tokens"], grant).await
+        super::json(self.send(|| self.request(Method::POST, &["tokens"]).json(grant)).await?).await
     }
 
     pub async fn tokens(&self) -> Result<Vec<Token>> {

@@ -1,6 +1,6 @@
 //! Reading a batch's verdicts over any number of connections.
 
-use super::{Client, FAILOVER_PATIENCE, RETRY_GAP, json_lines};
+use super::{Client, RETRY_GAP, json_lines, patience::patience};
 use crate::{ErrorKind, Result, Verdict, VerdictLine};
 use futures_util::{
     StreamExt, TryStreamExt,
@@ -89,7 +89,7 @@ impl Reader {
                 Ok(None) if self.is_following == self.follow => return Ok(None),
                 Ok(None) => (self.is_following, self.broken_since) = (true, None),
                 Err(error) if error.kind != ErrorKind::Unavailable => return Err(error),
-                Err(error) if self.broken_since.get_or_insert_with(Instant::now).elapsed() > FAILOVER_PATIENCE => {
+                Err(error) if self.broken_since.get_or_insert_with(Instant::now).elapsed() > patience() => {
                     return Err(error.kind.because(format!("verdict {} keeps breaking off: {error}", self.next)));
                 }
                 Err(_) => {

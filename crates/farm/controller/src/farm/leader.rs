@@ -19,7 +19,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::sync::{Notify, RwLock, mpsc, oneshot, watch};
+use tokio::sync::{Notify, RwLock, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 const TOTALS_KEPT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
@@ -48,12 +48,8 @@ pub struct Leader {
     pub(super) discarding: Notify,
     /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
     pub(super) accepting: RwLock<()>,
-    pub(super) is_cut_off: watch::Sender<bool>,
-    /// Told when callers that wait must show that they are still there.
-    pub(super) doubts_callers: Notify,
-    pub(super) askers: super::solitude::Askers,
-    /// Those whose requests only read a cluster, or renew its lease.
-    pub(super) onlookers: super::solitude::Askers,
+    /// Told when a host is lost.
+    pub(super) host_lost: Notify,
     /// Told when an agent connects.
     pub(super) joined: Notify,
     /// Told when a drain begins, or a move ends.
@@ -94,10 +90,7 @@ impl Leader {
             search_over,
             discarding,
             accepting,
-            is_cut_off: Default::default(),
-            doubts_callers: Notify::new(),
-            askers: Default::default(),
-            onlookers: Default::default(),
+            host_lost: Notify::new(),
             joined,
             may_move: Notify::new(),
             streams,

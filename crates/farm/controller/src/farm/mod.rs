@@ -22,7 +22,7 @@
 //! | streams from agents | [`streams`] |
 //! | spreading uploads among agents | [`swarms`] |
 //! | refusing orders that come late | [`orders`] |
-//! | noticing that the leader is cut off | [`solitude`] |
+//! | telling other controllers how many agents reach it | [`reach`] |
 //! | tokens, shares and whose each thing is | [`teams`] |
 //! | deleting what is old | [`Sweeper`] |
 //! | deleting what lands after that | [`late_writes`] |
@@ -40,7 +40,7 @@ mod leader;
 mod obeying;
 mod orders;
 mod placing;
-mod solitude;
+mod reach;
 mod state;
 mod stored_trunks;
 pub mod streams;
@@ -59,7 +59,7 @@ pub use inventory::lacking;
 pub use late_writes::may_be_deleting;
 pub use leader::{Leader, date};
 pub use orders::{Moment, Sent, Try};
-pub use solitude::hears_no_host;
+pub use reach::stored_reach;
 pub use state::{Link, missing_upload, unknown_batch, unknown_cluster, uploads_of};
 pub use sweeper::drop_deleted;
 pub use teams::tokens::{keep_revocations, revoke};
@@ -117,8 +117,8 @@ impl Leader {
             never = Verdicts::of(self).keep_packing() => never,
             never = Searches::of(self).keep_saving() => never,
             never = Searches::of(self).keep_watching() => never,
-            never = self.keep_listening() => never,
-            never = Hosts::of(self).keep_knocking(), if !self.controller.config.has_own_hosts => never,
+            never = self.keep_storing_reach() => never,
+            never = Hosts::of(self).keep_knocking() => never,
             never = self.keep_deleting_late_writes() => never,
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,

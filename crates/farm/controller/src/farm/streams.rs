@@ -48,7 +48,7 @@ pub async fn open_in_member(
     name: &str,
     target: impl FnOnce(u16) -> Target,
 ) -> Result<WebSocket> {
-    let (episode, parts) = Inspector::of(leader).live(id).await?;
+    let (episode, parts) = Inspector::of(leader).within_reach(id).await?;
     let member = episode.member_index(name).ok_or_else(|| unknown_member(name, &episode.member_names()))?;
     open(leader, id, part_of(member.into(), parts), target(member)).await
 }
@@ -77,6 +77,7 @@ pub async fn from_agents(
     most: usize,
     target: Target,
 ) -> Result<Option<Vec<ByteStream>>> {
+    leader.await_hosts_of(id).await?;
     let Some(parts) = Inspector::of(leader).parts(id) else { return Ok(None) };
     match try_join_all((0..parts.min(most)).map(|part| open(leader, id, part, target.clone()))).await {
         Ok(sockets) => Ok(Some(sockets.into_iter().map(bytes_of).collect())),

@@ -124,6 +124,7 @@ async fn connect_to_port(
 ) -> Reply<Response> {
     Steering::of(&leader).check_enterable(id)?;
     if let Some(hold) = query.hold {
+        Inspector::of(&leader).within_reach(id).await?;
         Steering::of(&leader).run_for(id, hold).await?;
     }
     let target = |member| Target::Port { member, port: path.port, in_hold: query.hold.is_some() };

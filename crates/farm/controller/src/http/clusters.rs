@@ -8,7 +8,7 @@ use super::{
 use crate::farm::{Inspector, Steering, unknown_cluster, uploads_of};
 use axum::{
     Extension, Json,
-    extract::{FromRequestParts, MatchedPath, Path, Request},
+    extract::{FromRequestParts, MatchedPath, Path, Query, Request},
     http::{HeaderMap, Method, StatusCode, request::Parts},
     response::{IntoResponse, Response},
 };
@@ -21,9 +21,13 @@ use serde::Deserialize;
 use std::{
     io::{self, Read, Seek, SeekFrom, Write},
     pin::pin,
+    time::Duration,
 };
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// Most starts need no second request, and few proxies cut one sooner.
+const SHORT_START: Duration = Duration::from_secs(2);
 
 pub fn routes() -> OpenApiRouter {
     OpenApiRouter::new()
@@ -31,7 +35,7 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(get_cluster, remove_cluster))
         .routes(routes!(wait_for_cluster))
         .routes(routes!(get_record))
-        .routes(routes!(pause_cluster))
+        .routes(routes!(pause_cluster, await_pause))
         .routes(routes!(resume_cluster))
         .routes(routes!(fork_cluster))
         .routes(routes!(apply_fault))
@@ -77,20 +81,23 @@ pub fn files_of(request: &mut StartRequest) -> Vec<String> {
 
 /// Start a cluster to work with
 ///
-/// It is not run again if it loses a host.
+/// It is not run again if it loses a host. With `Prefer: respond-async`, one that takes over 2 s to get to its `until_ns`
+/// is answered with 202, and `GET /v1/clusters/{id}/pause` waits for the rest.
 #[utoipa::path(post, path = "/v1/clusters", request_body = StartRequest,
-    responses((status = 200, body = Cluster), Failure))]
+    responses((status = 200, body = Cluster), (status = 202, body = Cluster, description = "It has yet to pause"), Failure))]
 async fn start_cluster(
     Extension(leader): Leading,
     headers: HeaderMap,
     Extension(who): Asking,
     Json(mut request): Json<StartRequest>,
-) -> Reply<Json<Cluster>> {
+) -> Reply<(StatusCode, Json<Cluster>)> {
     leader.check_sees_files(&who, &files_of(&mut request)).await?;
     let will_claim = headers.contains_key(CLAIM_HEADER);
-    let cluster = Steering::of(&leader).start(request, who.team().clone(), will_claim).await?;
+    let most = prefers(&headers, "respond-async").then_some(SHORT_START);
+    let (cluster, has_settled) =
+        Steering::of(&leader).start_within(request, who.team().clone(), will_claim, most).await?;
     leader.await_claim(will_claim.then_some(cluster.id));
-    Ok(Json(cluster))
+    Ok((if has_settled { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(cluster)))
 }
 
 /// List the clusters on hosts, and callers' clusters that have ended
@@ -119,7 +126,7 @@ async fn list_clusters(Extension(leader): Leading, Extension(who): Asking) -> Re
 
 /// A cluster's status, with all its members at one reading
 ///
-/// While its only host is lost and may come back, it answers 503. With `Prefer: wait=0` it answers 409 then.
+/// While it waits for a host that is lost, it answers 503. With `Prefer: wait=0` it answers 409 then.
 #[utoipa::path(get, path = "/v1/clusters/{id}", params(Id), responses((status = 200, body = Cluster), Failure))]
 async fn get_cluster(
     Extension(leader): Leading,
@@ -127,9 +134,12 @@ async fn get_cluster(
     Id(id): Id,
     headers: HeaderMap,
 ) -> Reply<Response> {
-    let status = Inspector::of(&leader).status(id).await.map_err(|error| match error.kind {
-        ErrorKind::Conflict if !prefers(&headers, "wait=0") => ErrorKind::Unavailable.because(error),
-        _ => error,
+    let status = Inspector::of(&leader).status(id).await.map_err(|error| {
+        if error.is_of_silent_host() && prefers(&headers, "wait=0") {
+            ErrorKind::Conflict.because(error)
+        } else {
+            error
+        }
     });
     let status = who.name_batch_of(status?);
     let committed = Inspector::of(&leader).is_committed(id).then_some(Extension(Committed));
@@ -146,21 +156,44 @@ async fn remove_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<()> {
 }
 
 /// Wait until a cluster has a report
+///
+/// While it waits for a host that is lost, it answers 503.
 #[utoipa::path(get, path = "/v1/clusters/{id}/wait", params(Id), responses((status = 200, body = Cluster), Failure))]
 async fn wait_for_cluster(Extension(leader): Leading, Extension(who): Asking, Id(id): Id) -> Reply<Response> {
-    large_json(who.name_batch_of(Inspector::of(&leader).wait(id).await?)).await
+    large_json(who.name_batch_of(leader.while_within_reach(id, Inspector::of(&leader).wait(id)).await?)).await
 }
 
 /// All that the report sums up, and the timeline
 #[utoipa::path(get, path = "/v1/clusters/{id}/record", params(Id), responses((status = 200, body = Record), Failure))]
 async fn get_record(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
-    large_json(Inspector::of(&leader).record(id).await?).await
+    large_json(leader.while_within_reach(id, Inspector::of(&leader).record(id)).await?).await
 }
 
 /// Stop a whole cluster, with its clock
 #[utoipa::path(post, path = "/v1/clusters/{id}/pause", params(Id), responses((status = 200, body = Cluster), Failure))]
 async fn pause_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
-    Ok(Json(Steering::of(&leader).pause(id).await?))
+    Ok(Json(leader.while_within_reach(id, Steering::of(&leader).pause(id)).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Until {
+    /// As its start had it.
+    until_ns: u64,
+}
+
+/// Wait until a new cluster has paused, or has a report
+///
+/// It follows a start that was answered with 202, and is safe to repeat. The time for the cluster's claim begins as it ends.
+#[utoipa::path(get, path = "/v1/clusters/{id}/pause", params(Id, Until), responses((status = 200, body = Cluster), Failure))]
+async fn await_pause(
+    Extension(leader): Leading,
+    Extension(who): Asking,
+    Id(id): Id,
+    Query(Until { until_ns }): Query<Until>,
+) -> Reply<Response> {
+    large_json(who.name_batch_of(Steering::of(&leader).await_pause(id, until_ns).await?)).await
 }
 
 /// Let a cluster go on
@@ -171,7 +204,7 @@ async fn resume_cluster(
     Id(id): Id,
     Json(request): Json<ResumeRequest>,
 ) -> Reply<Json<Cluster>> {
-    Ok(Json(Steering::of(&leader).resume(id, request.until_ns).await?))
+    Ok(Json(leader.while_within_reach(id, Steering::of(&leader).resume(id, request.until_ns)).await?))
 }
 
 /// Fork a whole cluster
@@ -188,7 +221,7 @@ async fn fork_cluster(
 ) -> Reply<Json<Vec<Cluster>>> {
     request.owner = request.owner.map(|owner| leader.owner_of_copies(id, owner, who.team())).transpose()?;
     let will_claim = headers.contains_key(CLAIM_HEADER);
-    let copies = Steering::of(&leader).fork(id, request, will_claim).await?;
+    let copies = leader.while_within_reach(id, Steering::of(&leader).fork(id, request, will_claim)).await?;
     leader.await_claim(copies.iter().map(|copy| copy.id).filter(|_| will_claim));
     Ok(Json(copies))
 }
@@ -253,7 +286,7 @@ pub fn is_bare_renewal(request: &Request) -> bool {
 
 /// End a hold
 ///
-/// Success shows that it lasted until the reading given.
+/// Success shows that it lasted until the reading given. Tries that `Lockstep-Try` numbers all get the first one's answer.
 #[utoipa::path(delete, path = "/v1/clusters/{id}/holds/{hold}", params(Id, HoldPath),
     responses((status = 200, body = Reading), Failure))]
 async fn release_hold(Extension(leader): Leading, Id(id): Id, Path(path): Path<HoldPath>) -> Reply<Json<Reading>> {

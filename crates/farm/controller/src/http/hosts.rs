@@ -8,7 +8,7 @@ use axum::{
     http::HeaderMap,
     response::IntoResponse,
 };
-use lockstep_api::{DrainRequest, ErrorKind, Host, MOMENT_HEADER};
+use lockstep_api::{DrainRequest, ErrorKind, Host, LEADERLESS_HEADER, MOMENT_HEADER};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -32,7 +32,8 @@ struct HostQuery {
 #[utoipa::path(get, path = "/v1/ping", responses((status = 200, body = bool, content_type = "application/json"), Failure))]
 async fn ping(Extension(leader): Leading, headers: HeaderMap) -> impl IntoResponse {
     let Moment { term, orders } = leader.moment();
-    ([(MOMENT_HEADER, format!("{term}.{orders}"))], Json(!headers.contains_key(FORWARDED)))
+    let leaderless = leader.journal.check_writable().is_err().then_some([(LEADERLESS_HEADER, "1")]);
+    ([(MOMENT_HEADER, format!("{term}.{orders}"))], leaderless, Json(!headers.contains_key(FORWARDED)))
 }
 
 /// List the agents

@@ -29,14 +29,14 @@ use axum::{
     Extension, Json, Router,
     body::{Body, HttpBody},
     extract::{ConnectInfo, DefaultBodyLimit, FromRequestParts, Path, Request, State},
-    http::{HeaderMap, Method, StatusCode, Version, header, request::Parts},
+    http::{Method, StatusCode, Version, header, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::get,
     serve::ListenerExt,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{ByteStream, ClusterId, Error, ErrorKind, Result};
+use lockstep_api::{ByteStream, Error, ErrorKind, Result};
 use std::{net::TcpListener, sync::Arc, time::Duration};
 use tokio_rustls::rustls::ServerConfig;
 use tokio_util::sync::CancellationToken;
@@ -143,7 +143,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .merge(own_routes)
         .route_layer(middleware::from_fn(in_hand::note))
         .route_layer(middleware::from_fn_with_state(controller.clone(), rights::recognize))
-        .route("/healthz", get(alive).with_state(controller.clone()))
+        .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready).with_state(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
         .merge(page.clone());
@@ -192,7 +192,6 @@ async fn lead_or_follow(
     mut request: Request,
     next: Next,
 ) -> Reply<Response> {
-    let _open = controller.open_request();
     let mut roles = controller.role.subscribe();
     let _ = tokio::time::timeout(ELECTION_PATIENCE, roles.wait_for(|role| !matches!(role, Role::Waiting))).await;
     let role = roles.borrow_and_update().clone();
@@ -211,17 +210,7 @@ async fn lead_or_follow(
                 leader.journal.still_leads().await?;
             }
             request.extensions_mut().insert(leader.clone());
-            let needs_host = request.uri().path().starts_with("/v1/clusters");
-            // A start is about a cluster that is yet to be.
-            let new = (request.method() == Method::POST).then(ClusterId::random);
-            let about = request.uri().path().split('/').nth(3).and_then(|id| id.parse().ok()).or(new);
-            let only_reads = request.method() == Method::GET && !request.uri().path().ends_with("/wait");
-            let response = tokio::select! {
-                biased;
-                response = leader.deposed.run_until_cancelled(next.run(request)) => response.ok_or_else(leader_changed)?,
-                doubt = leader.doubt_caller(about), if needs_host && !only_reads => Err(doubt)?,
-                doubt = leader.doubt_onlooker(about), if needs_host && only_reads => Err(doubt)?,
-            };
+            let response = leader.deposed.run_until_cancelled(next.run(request)).await.ok_or_else(leader_changed)?;
             if is_bare && response.status() != StatusCode::NO_CONTENT {
                 leader.journal.still_leads().await?;
             }
@@ -287,14 +276,6 @@ async fn write_before_failing(ConnectInfo(peer): ConnectInfo<listener::Peer>, re
         }
     };
     response.map(|body| Body::from_stream(body.into_data_stream().or_else(fail)))
-}
-
-/// Callers that wait for an answer ask this with the token, and so are heard. A monitor on the controller's side is not.
-async fn alive(State(controller): State<Arc<Controller>>, headers: HeaderMap) -> &'static str {
-    if rights::shown(&controller, &headers).is_ok() {
-        controller.note_request();
-    }
-    "ok\n"
 }
 
 async fn ready(State(controller): State<Arc<Controller>>) -> (StatusCode, String) {

@@ -45,6 +45,7 @@ fn need(method: &Method, route: &str) -> Need {
         ("PUT", ["files" | "batches" | "owners", _] | ["snapshots"])
         | ("DELETE", ["batches" | "clusters", _])
         | ("POST", ["clusters" | "claims"] | ["batches", _, "cancel"])
+        | ("GET", ["clusters", _, "pause"])
         | ("POST", ["clusters", _, "pause" | "resume" | "forks" | "faults"]) => Need::Right(&[Right::Submit]),
         (_, ["clusters", _, "holds", ..]) => Need::Right(&[Right::Submit, Right::Exec]),
         (
@@ -61,9 +62,14 @@ pub fn shown(controller: &Controller, headers: &HeaderMap) -> Result<Shown> {
     controller.credentials.recognize(&String::from_utf8_lossy(token.ok_or_else(lacking)?))
 }
 
-/// Refuses strangers before the request waits for a leader.
+/// Refuses strangers, and counts agents, before the request waits for a leader.
 pub async fn recognize(State(controller): State<Arc<Controller>>, mut request: Request, next: Next) -> Reply<Response> {
     let shown = shown(&controller, request.headers())?;
+    if let Some(name) = request.headers().get(lockstep_api::AGENT_HEADER).filter(|_| matches!(shown, Shown::Operators))
+    {
+        let name = String::from_utf8_lossy(name.as_bytes()).into_owned();
+        controller.petitioners.lock().note(controller.since.elapsed(), name);
+    }
     request.extensions_mut().insert(shown);
     Ok(next.run(request).await)
 }

@@ -5,7 +5,7 @@ use crate::suggest;
 use regex::Regex;
 
 /// Keys that end up inside the last table when they are added at the end of a file.
-pub const TOP_LEVEL_KEYS: [&str; 18] = [
+pub const TOP_LEVEL_KEYS: [&str; 19] = [
     "include",
     "zones",
     "compose",
@@ -13,6 +13,7 @@ pub const TOP_LEVEL_KEYS: [&str; 18] = [
     "duration",
     "limit",
     "real_limit",
+    "patience",
     "seed",
     "date",
     "computing",
@@ -112,7 +113,9 @@ fn in_plain_words(wanted: &str) -> &str {
 fn form(key: &str) -> Option<String> {
     let (value, remark) = match key {
         "loss" | "duplicate" | "fail" | "fail_reads" => ("0.05", ", from 0 to 1: 0.05 is 5%"),
-        "at" | "start" | "limit" | "real_limit" | "fork_at" | "ahead" | "behind" | "grace" => (r#""90s""#, ""),
+        "at" | "start" | "limit" | "real_limit" | "patience" | "fork_at" | "ahead" | "behind" | "grace" => {
+            (r#""90s""#, "")
+        }
         "latency" | "jitter" | "flush" | "read" | "write" | "delay" | "slack" => (r#""80ms""#, ""),
         "memory" | "output" => (r#""512MiB""#, ""),
         "bandwidth" => (r#""10Mbit/s""#, ""),

@@ -209,6 +209,7 @@ fn resolve(
     episode.members = services.iter().chain(groups.iter().flat_map(|group| &group.members)).cloned().collect();
     upgrade::guess_tables(&mut episode.members);
     episode.limit_ns = file.limit.map_or(limits::DEFAULT_LIMIT_NS, |limit| limit.0);
+    episode.patience_ns = file.patience.map(|patience| patience.0);
     episode.real_limit_ns = file.real_limit.map(|limit| limit.0);
     (episode.seed, episode.date_ns) = (file.seed, file.date.map(|date| date.0));
     episode.computing = file.computing;

@@ -28,6 +28,8 @@ pub struct EpisodeFile {
     pub limit: Option<Duration>,
     /// The most real time for one episode, which then ends as incomplete. Default: none.
     pub real_limit: Option<Duration>,
+    /// The real time for which a cluster from `start` or `fork` waits for a silent host, before it fails. Default: 10m.
+    pub patience: Option<Duration>,
     /// All chance comes from it. Each repeat and branch derives its own. Default: drawn, and reported.
     pub seed: Option<u64>,
     /// The date at cluster time 0, such as "2027-01-05T12:00:00Z". Default: now.

@@ -125,6 +125,7 @@ impl Episode {
         keys.0.push(format!("{HEADING}, in format {}.", self.upgraded_from.unwrap_or(FORMAT_VERSION)));
         keys.set("name", self.name.as_str());
         keys.set("limit", format_duration(self.limit_ns));
+        keys.set_some("patience", self.patience_ns.map(format_duration));
         keys.set_some("real_limit", self.real_limit_ns.map(format_duration));
         keys.0.extend(self.seed.map(|seed| format!("seed = {seed}")));
         keys.set_some("date", self.date_ns.map(format_date));

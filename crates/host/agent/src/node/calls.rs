@@ -4,15 +4,21 @@ use super::{Node, parcels::Line, parts::ended};
 use crate::{Part, State};
 use futures_util::{
     FutureExt, TryFutureExt,
-    future::{BoxFuture, ok},
+    future::{BoxFuture, Shared, ok},
 };
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
     link::{Answer, Command, Request},
 };
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
+
+/// The repeat of an older one is told that its hold was lost.
+const MOST_RELEASES: usize = 4096;
+
+/// The latest numbered releases of holds, by cluster, lease and order, with the readings that they gave. The newest is first.
+pub(super) type Releases = VecDeque<((ClusterId, u64, u64), Shared<BoxFuture<'static, Result<u64>>>)>;
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -59,6 +65,7 @@ impl Node {
                 Ok(Answer::Done)
             }
             .boxed(),
+            Request::ReleaseOnce { order, lease } => self.release_once(id, order, lease),
             Request::Command(command) => async move { Ok(node.part(id)?.0.command(command).await?) }.boxed(),
         }
     }
@@ -101,6 +108,25 @@ impl Node {
             }));
         }
         Ok(answer)
+    }
+
+    /// Ends a hold, or gives the answer of an earlier try of this order, which may still be on its way.
+    fn release_once(self: &Arc<Self>, id: ClusterId, order: u64, lease: u64) -> BoxFuture<'static, Result<Answer>> {
+        let (node, key, releases) = (self.clone(), (id, lease, order), &mut self.state.lock().releases);
+        let earlier = releases.iter().find(|(known, _)| *known == key).map(|(_, release)| release.clone());
+        let release = earlier.unwrap_or_else(|| {
+            let release = async move {
+                match node.part(id)?.0.command(Command::Release { lease }).await? {
+                    Answer::At { clock_ns } => Ok(clock_ns),
+                    _ => Err(ErrorKind::Internal.because("a release got the wrong kind of answer")),
+                }
+            };
+            let release = release.boxed().shared();
+            releases.push_front((key, release.clone()));
+            releases.truncate(MOST_RELEASES);
+            release
+        });
+        release.map_ok(|clock_ns| Answer::At { clock_ns }).boxed()
     }
 
     /// Takes a step of a part's start, or gives the answer of one that was asked for on an earlier link.

@@ -127,6 +127,7 @@ struct State {
     witnesses: Vec<SocketAddr>,
     /// The latest cluster time at which a part has passed, since the run queue was last empty.
     passed_ns: u64,
+    releases: calls::Releases,
     /// Copies take turns, so they look idler than they are.
     is_short: bool,
     /// Something has failed, and the disk has not taken a write since.
@@ -155,7 +156,7 @@ impl Node {
         if !lockstep_api::is_name(&name) {
             return Err(ErrorKind::BadInput.because(format!("a host's name must be {}", lockstep_api::NAME_RULE)));
         }
-        let client = Client::new(&servers, &token)?;
+        let client = Client::for_agent(&servers, &token, &name)?;
         let seen = seen::Seen::load(&data, &servers, &token);
         let unusable = |why| ErrorKind::BadInput.because(format!("cannot use {}: {why}", data.display()));
         let data = DataFolder::open(&data).map_err(unusable)?;
@@ -171,7 +172,7 @@ impl Node {
         let store = match trunk_shelf {
             Some(folder) => trunks::Store::Shelf(trunks::TrunkShelf(folder)),
             None => trunks::Store::Farm {
-                client: client.clone(),
+                client: Box::new(client.clone()),
                 token: token.clone(),
                 drafts: data.work.join(data::TREES),
             },

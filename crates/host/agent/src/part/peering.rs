@@ -35,7 +35,13 @@ impl Peering {
         } else {
             let network =
                 host.0.network.as_ref().ok_or_else(|| io::Error::other("this agent has no link to others"))?;
-            Peers::connect(network, cluster, &plan.hosts, plan.part.into(), patience).map_err(io::Error::other)?
+            // A caller's cluster cannot run again, so its streams must not give up on a host before the leader does.
+            let more = if plan.steered { plan.episode.patience() } else { Duration::ZERO };
+            let patience = if patience.is_zero() { patience } else { patience + more };
+            let mut peers =
+                Peers::connect(network, cluster, &plan.hosts, plan.part.into(), patience).map_err(io::Error::other)?;
+            peers.outlast(crate::peer::LONGEST_CUT + more);
+            peers
         };
         Ok(Self { peers, spin_wait: SpinWait::default(), is_spread: plan.is_spread() })
     }

@@ -55,6 +55,8 @@ struct Link {
     /// With an injected delay: when each frame at the end of `output` may go, and its length.
     held: VecDeque<(Instant, usize)>,
     held_bytes: usize,
+    /// For how long a cut leaves its stream whole, once that has greeted. It is cleared as the stream is told.
+    longest_cut: Option<Duration>,
 }
 
 impl Link {
@@ -72,7 +74,13 @@ impl Link {
         self.greeted
     }
 
+    fn set_longest_cut(&mut self) -> io::Result<()> {
+        let due = self.stream.as_ref().zip(self.longest_cut.take_if(|_| self.greeted));
+        due.map_or(Ok(()), |(stream, longest_cut)| stream.set_longest_cut(longest_cut))
+    }
+
     fn flush(&mut self) -> io::Result<()> {
+        self.set_longest_cut()?;
         while let Some((_, len)) = self.held.pop_front_if(|(due, _)| *due <= Instant::now()) {
             self.held_bytes -= len;
         }
@@ -106,7 +114,7 @@ impl Link {
                 _ => return Err(frame::invalid("a frame out of turn")),
             }
         }
-        filled
+        filled.and_then(|()| self.set_longest_cut())
     }
 
     /// The stream, for as long as there is something to wait for on it.
@@ -159,10 +167,16 @@ impl Peers {
                 output,
                 held,
                 held_bytes: 0,
+                longest_cut: None,
             });
         }
         peers.flush()?;
         Ok(peers)
+    }
+
+    /// Has the streams outlast a cut of this length, in place of [`LONGEST_CUT`](super::LONGEST_CUT).
+    pub fn outlast(&mut self, longest_cut: Duration) {
+        self.links.iter_mut().for_each(|link| link.longest_cut = Some(longest_cut));
     }
 
     /// Queues a message for the next [`flush`](Self::flush).

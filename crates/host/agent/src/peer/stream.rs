@@ -56,6 +56,11 @@ impl Stream {
         Ok(Self::new(socket, Some(dialling), tls))
     }
 
+    pub fn set_longest_cut(&self, longest_cut: Duration) -> io::Result<()> {
+        let most_ms = longest_cut.as_millis().min(i32::MAX as u128) as u32;
+        Ok(rustix::net::sockopt::set_tcp_user_timeout(&self.socket, most_ms)?)
+    }
+
     fn is_connected(&mut self) -> io::Result<bool> {
         if let Some(dialling) = &mut self.dialling
             && dialling.advance(&mut self.socket)?

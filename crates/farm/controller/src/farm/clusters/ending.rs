@@ -27,6 +27,13 @@ fn is_failed(record: &Record) -> bool {
     record.outcome.is_none_or(|outcome| outcome == Outcome::ClusterFailed)
 }
 
+impl Cluster {
+    /// A caller's cluster cannot run again, so it waits for a silent host unless it has failed already.
+    pub(in crate::farm) fn waits_for_hosts(&self) -> bool {
+        self.batch().is_none() && self.loss.is_none() && !self.records().any(is_failed)
+    }
+}
+
 impl Leader {
     pub(in crate::farm) fn part_changed(
         self: &Arc<Self>,

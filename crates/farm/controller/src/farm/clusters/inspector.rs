@@ -21,7 +21,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// Longer than a host's lease, by which time a cluster that cannot answer has failed.
+/// Longer than a host's lease, by which time a host that does not answer is lost.
 const STATUS_PATIENCE: Duration = Duration::from_secs(15);
 const STATUS_STOP_MS: u64 = 2000;
 
@@ -45,6 +45,12 @@ impl<'a> Inspector<'a> {
         let reason = self.leader.objects().status(id).await?.report.and_then(|report| report.reason);
         let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
         Err(ErrorKind::Conflict.because(format!("cluster {id} has ended{reason}")))
+    }
+
+    /// The same, once its hosts are heard. It fails, having done nothing, if the cluster waits for one that is lost.
+    pub async fn within_reach(self, id: ClusterId) -> Result<(Arc<Episode>, usize)> {
+        self.leader.await_hosts_of(id).await?;
+        self.live(id).await
     }
 
     /// If it is a batch's and what says so is damaged, it counts as the operator's, unless a verdict of the team that asks names it.
@@ -105,7 +111,6 @@ impl<'a> Inspector<'a> {
     }
 
     /// It never answers from an old report. If a host is out of reach, it waits until it is back or lost.
-    /// The one conflict is that its host is lost, and may yet bring it back.
     pub async fn status(self, id: ClusterId) -> Result<api::Cluster> {
         self.leader.between_moves(id, |_| ()).await;
         let read = async {

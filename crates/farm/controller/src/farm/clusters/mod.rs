@@ -1,5 +1,6 @@
 //! What the leader does with a cluster, from its launch to its ending.
 
+mod awaiting;
 pub mod discard;
 pub mod ending;
 pub mod fork;

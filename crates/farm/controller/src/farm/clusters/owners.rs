@@ -12,6 +12,7 @@ use crate::{
     store::Write,
 };
 use lockstep_api::{ClusterId, ErrorKind, Owner, Result, Team};
+use lockstep_liveness::OwnersClock;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 pub const UNCLAIMED_FOLDER: &str = "unclaimed-1/";
@@ -55,7 +56,6 @@ impl Leader {
         let its = farm.leases.iter().filter(|(id, lease)| is_its(**id, &lease.owner.name));
         for id in Vec::from_iter(its.map(|(id, _)| *id)) {
             farm.leases.entry(id).and_modify(|lease| lease.unrenewed = Duration::ZERO);
-            drop(self.onlookers.enter(Some(id)));
         }
     }
 
@@ -75,6 +75,20 @@ impl Leader {
         }
     }
 
+    /// The time for a cluster's claim begins only once this work is over.
+    pub(super) async fn without_claim<T>(&self, id: ClusterId, work: impl Future<Output = T>) -> T {
+        let set = |waited| _ = self.farm().unclaimed.entry(id).and_modify(|known| *known = waited);
+        scopeguard::defer!(set(Some(Duration::ZERO)));
+        // An earlier try of the same request may end at any time, and start the count.
+        let keep = async {
+            loop {
+                set(None);
+                tokio::time::sleep(TICK).await;
+            }
+        };
+        tokio::select! { done = work => done, never = keep => never }
+    }
+
     /// What takes a team's room may be a lost try of this very request. So a refusal for room counts only once each cluster
     /// that was unclaimed has been claimed or removed.
     pub(super) async fn despite_unclaimed<T, F: Future<Output = Result<T>>>(
@@ -91,7 +105,7 @@ impl Leader {
             Err(error) if error.kind == ErrorKind::NoRoom && !unclaimed.is_empty() => {}
             made => return made,
         }
-        while unclaimed.iter().any(|id| self.farm().unclaimed.contains_key(id)) {
+        while unclaimed.iter().any(|id| self.farm().unclaimed.get(id).is_some_and(Option::is_some)) {
             tokio::time::sleep(TICK).await;
         }
         make().await
@@ -112,11 +126,14 @@ impl Leader {
 
     /// Time is counted in ticks, so that a controller that was stalled, or has just taken over, blames nobody.
     pub(in crate::farm) async fn keep_watching_owners(self: &Arc<Self>) -> Infallible {
+        let mut clock = OwnersClock::default();
         loop {
-            let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.may_blame()) else { continue };
+            let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.journal.can_answer()) else { continue };
             let (farm, mut expired) = (&mut *self.farm(), Vec::new());
+            let hosts = farm.hosts.values().filter(|host| host.is_expected() && !host.liveness.is_dead()).count();
+            let counted = clock.count(TICK, farm.heard_hosts(), hosts);
             for (id, lease) in &mut farm.leases {
-                if !farm.spares_callers && lease.runs_out_in(TICK) {
+                if lease.runs_out_in(counted) {
                     tracing::info!(cluster = %id, owner = lease.owner.name, "removed, since its owner's lease ran out");
                     expired.push(*id);
                 }
@@ -125,7 +142,7 @@ impl Leader {
             expired
                 .extend(farm.unclaimed.iter().filter(|(_, waited)| **waited > Some(CLAIM_PATIENCE)).map(|(id, _)| *id));
             expired.into_iter().for_each(|id| self.discard(farm, id, Vec::new()));
-            Batches::of(self).age_leases(farm, TICK);
+            Batches::of(self).age_leases(farm, counted);
         }
     }
 }

@@ -70,7 +70,7 @@ impl<'a> Steering<'a> {
 
     /// A batch's verdicts must follow from its files alone.
     pub(super) async fn check_steerable(self, id: ClusterId) -> Result<Arc<Episode>> {
-        let (episode, _) = self.inspector().live(id).await?;
+        let (episode, _) = self.inspector().within_reach(id).await?;
         if let Some(batch) = self.leader.farm().cluster(id)?.batch() {
             return Err(of_a_batch(id, batch));
         }
@@ -103,12 +103,32 @@ impl<'a> Steering<'a> {
         Ok(())
     }
 
-    /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
+    /// It answers once the cluster has paused, if it is to.
+    #[cfg(test)]
     pub async fn start(self, request: StartRequest, team: Team, will_claim: bool) -> Result<api::Cluster> {
-        self.leader.despite_unclaimed(Some(&team), || self.try_start(request.clone(), team.clone(), will_claim)).await
+        Ok(self.start_within(request, team, will_claim, None).await?.0)
     }
 
-    async fn try_start(self, request: StartRequest, team: Team, will_claim: bool) -> Result<api::Cluster> {
+    /// The same, but it waits for the pause for at most `most`, and says whether that was enough.
+    /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
+    pub async fn start_within(
+        self,
+        request: StartRequest,
+        team: Team,
+        will_claim: bool,
+        most: Option<Duration>,
+    ) -> Result<(api::Cluster, bool)> {
+        let start = || self.try_start(request.clone(), team.clone(), will_claim, most);
+        self.leader.despite_unclaimed(Some(&team), start).await
+    }
+
+    async fn try_start(
+        self,
+        request: StartRequest,
+        team: Team,
+        will_claim: bool,
+        most: Option<Duration>,
+    ) -> Result<(api::Cluster, bool)> {
         let StartRequest { mut episode, snapshots, until_ns, owner, fresh } = request;
         check_owner(owner.as_ref())?;
         self.leader.await_links().await;
@@ -152,7 +172,17 @@ impl<'a> Steering<'a> {
             let next = place(&unfit).map_err(|_| self.blame(error, &unfit, episode))?;
             unclaimed = scopeguard::guard(next, discard);
         }
-        let status = self.settle(*unclaimed, until_ns).await?;
+        let (id, most) = (*unclaimed, most.filter(|_| until_ns.is_some()).unwrap_or(Duration::MAX));
+        let status = match tokio::time::timeout(most, self.settle(id, until_ns)).await {
+            Ok(settled) => (settled?, true),
+            Err(_) => {
+                let unsettled = self.leader.farm().clusters.get(&id).map(|cluster| cluster.describe(id, &[]));
+                match unsettled {
+                    Some(status) => (status, false),
+                    None => (self.inspector().wait(id).await?, true),
+                }
+            }
+        };
         // The reply waits for this anyway, and its caller may go meanwhile.
         self.leader.journal.durable().await?;
         scopeguard::ScopeGuard::into_inner(unclaimed);
@@ -207,13 +237,28 @@ impl<'a> Steering<'a> {
         Ok(id)
     }
 
+    /// The rest of a start that was answered early. It changes nothing, and so can be asked for again.
+    pub async fn await_pause(self, id: ClusterId, until_ns: u64) -> Result<api::Cluster> {
+        if self.inspector().gone(id).is_none() {
+            return self.inspector().wait(id).await;
+        }
+        let settled = self.leader.without_claim(id, self.settle(id, Some(until_ns))).await;
+        settled.map_err(|error| match error.kind {
+            ErrorKind::NotFound => ErrorKind::Conflict.because(format!("cluster {id} was removed before it paused")),
+            _ => error,
+        })
+    }
+
     /// If a cluster is to pause, waits until it has or has a report.
     async fn settle(self, id: ClusterId, until_ns: Option<u64>) -> Result<api::Cluster> {
         let Some(until_ns) = until_ns else { return self.inspector().status(id).await };
-        match self.leader.await_pause(id).await {
-            Ok(()) => self.as_paused(id, until_ns).await,
-            Err(_) => self.inspector().wait(id).await,
-        }
+        let settled = async {
+            match self.leader.await_pause(id).await {
+                Ok(()) => self.as_paused(id, until_ns).await,
+                Err(_) => self.inspector().wait(id).await,
+            }
+        };
+        self.leader.while_within_reach(id, settled).await
     }
 
     /// The status at a pause that was due at this time, whatever commands, connections and holds have run it since.
@@ -386,7 +431,7 @@ impl<'a> Steering<'a> {
 
     pub async fn hold(self, id: ClusterId, request: api::HoldRequest) -> Result<Hold> {
         let lease_ms = checked_lease(request.lease_ms)?;
-        self.inspector().live(id).await?;
+        self.inspector().within_reach(id).await?;
         self.inspector().await_start(id).await?;
         let Answer::Lease { lease, clock_ns } =
             self.leader.call(id, 0, Command::Hold { lease_ms, yields: request.yields }).await?
@@ -419,6 +464,7 @@ impl<'a> Steering<'a> {
 
     pub async fn release(self, id: ClusterId, lease: u64) -> Result<Reading> {
         self.inspector().live(id).await?;
-        reading(self.leader.call(id, 0, Command::Release { lease }).await?)
+        let once = Leader::present_order().map(|order| Request::ReleaseOnce { order, lease });
+        reading(self.leader.call(id, 0, once.unwrap_or(Command::Release { lease }.into())).await?)
     }
 }

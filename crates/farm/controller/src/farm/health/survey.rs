@@ -72,7 +72,7 @@ impl Leader {
             let are_most_away = || 2 * farm.evidence.heard_hosts < peers(&*farm.hosts).len();
             farm.hosts
                 .get(name)
-                .is_some_and(|host| host.may_be_dialling() && (host.silence < SILENCE || are_most_away()))
+                .is_some_and(|host| host.may_be_dialling() && (host.liveness.silence() < SILENCE || are_most_away()))
         };
         while is_dialling() {
             sleep(ASKING_GAP).await;

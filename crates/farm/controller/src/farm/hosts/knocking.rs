@@ -1,13 +1,14 @@
-//! A link may close or stall for a proxy's sake, so it does not show whether its agent lives. The leader asks at the agent's
-//! own address too. That only ever gives a host more time.
+//! A link may close for a proxy's sake, so that alone does not show that its agent has died. The leader asks at the agent's
+//! own address too.
 
 use super::Hosts;
-use crate::farm::state::{Host, Presence};
+use crate::farm::state::Host;
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
-    link::{self, Agent, SILENCE},
+    link::{self, Agent},
     tls,
 };
+use lockstep_liveness::Event;
 use std::{convert::Infallible, io, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -21,16 +22,17 @@ use tokio_util::either::Either;
 const GAP: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
 
-async fn knock(agent: &Agent, keys: &tls::Keys) -> Presence {
+/// Whether its machine says that it is not there. Silence says nothing.
+async fn is_refused(agent: &Agent, keys: &tls::Keys) -> bool {
     let due = Instant::now() + PATIENCE;
     let socket = match timeout_at(due, TcpStream::connect(agent.address)).await {
         Ok(Ok(socket)) => socket,
-        Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => return Presence::Gone,
-        _ => return Presence::Unreachable,
+        Ok(Err(error)) => return error.kind() == io::ErrorKind::ConnectionRefused,
+        Err(_) => return false,
     };
     // TCP may connect a socket to itself, if nothing listens at a local port.
     if socket.local_addr().is_ok_and(|own| own == agent.address) {
-        return Presence::Gone;
+        return true;
     }
     let is_echoed = async {
         let mut stream = if agent.address.ip().to_canonical().is_loopback() {
@@ -45,34 +47,35 @@ async fn knock(agent: &Agent, keys: &tls::Keys) -> Presence {
         stream.flush().await?;
         stream.read_exact(&mut answer).await.map(|_| answer == knock)
     };
-    match timeout_at(due, is_echoed).await {
-        Ok(Ok(true)) => Presence::Answers,
-        Ok(_) => Presence::Gone,
-        Err(_) => Presence::Stalled,
-    }
+    // The kernel takes connections for an agent that is stalled, and a cut can break one. Neither shows that it has gone.
+    let is_anothers =
+        |error: io::Error| matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof);
+    timeout_at(due, is_echoed).await.is_ok_and(|answer| answer.map_or_else(is_anothers, |is_echoed| !is_echoed))
 }
 
 impl Hosts<'_> {
     pub(in crate::farm) async fn keep_knocking(self) -> Infallible {
         loop {
             sleep(GAP).await;
-            stream::iter(self.unheard()).for_each_concurrent(None, |agent| self.ask_after(agent)).await;
+            stream::iter(self.doubted()).for_each_concurrent(None, |agent| self.ask_after(agent)).await;
         }
     }
 
-    /// Those that have something to lose.
-    fn unheard(self) -> Vec<Agent> {
+    /// Those that have hung up, and have something to lose.
+    fn doubted(self) -> Vec<Agent> {
         let farm = self.leader.farm();
-        let at_risk =
-            |(name, host): &(&String, &Host)| host.silence >= SILENCE && farm.clusters.on(name).next().is_some();
-        farm.hosts.iter().filter(at_risk).map(|(_, host)| host.record.agent.clone()).collect()
+        let is_doubted = |(name, host): &(&String, &Host)| {
+            host.liveness.is_worth_a_knock()
+                && (host.record.lost_at_s.is_none() || farm.clusters.on(name).next().is_some())
+        };
+        farm.hosts.iter().filter(is_doubted).map(|(_, host)| host.record.agent.clone()).collect()
     }
 
     async fn ask_after(self, agent: Agent) {
-        let found = knock(&agent, &self.leader.controller.credentials.tls).await;
+        let is_refused = is_refused(&agent, &self.leader.controller.credentials.tls).await;
         let mut farm = self.leader.farm();
         if let Some(host) = farm.hosts.get_mut(&agent.name).filter(|it| it.record.agent == agent && !it.is_heard()) {
-            host.note_knock(found);
+            host.liveness.take(Event::Knocked { is_refused });
         }
     }
 }

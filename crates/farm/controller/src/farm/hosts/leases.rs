@@ -4,17 +4,16 @@
 //! its store let it answer, and nothing that the host sent was waiting for it. So an overloaded leader notices a death
 //! late, and never makes one up.
 
-use super::{EXPIRY, Hosts, LEASE};
-use crate::farm::state::{Farm, Host};
-use lockstep_api::link::SILENCE;
+use super::Hosts;
+use crate::farm::state::{Cluster, Farm, Host};
+use lockstep_episode::units::format_duration;
+use lockstep_liveness::{Event, HostLiveness};
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
 const TICK: Duration = Duration::from_millis(250);
 /// Connecting takes an agent several turns of the leader's tasks, and it gives up after a few seconds.
 const MOST_DELAY: Duration = Duration::from_millis(250);
-/// A host that was lost is waited for this long, by an episode that no other can run.
-const AWAITED: Duration = Duration::from_secs(600);
 /// The log tells of overload once this much delay has added up.
 const NOTABLE_DELAY: Duration = Duration::from_secs(5);
 
@@ -23,7 +22,7 @@ impl Hosts<'_> {
         let mut untold = Duration::ZERO;
         loop {
             // While the store keeps the leader from answering, no agent can connect, and so none is to blame.
-            let (late, Ok(())) = tokio::join!(oversleep(TICK), self.leader.may_blame()) else { continue };
+            let (late, Ok(())) = tokio::join!(oversleep(TICK), self.leader.journal.can_answer()) else { continue };
             let asked = Instant::now();
             let farm = &mut *self.leader.farm();
             let delay = late + asked.elapsed();
@@ -42,46 +41,43 @@ impl Hosts<'_> {
     }
 
     fn tick(self, farm: &mut Farm) {
-        let (mut expired, mut spared) = (Vec::new(), Vec::new());
-        let working = farm.working_networks();
+        let mut lost = Vec::new();
         let view = |host: &Host| (host.offer(), host.is_heard());
         farm.hosts.change_all(view, |name, host| {
-            if !host.is_expected() {
-                return;
+            if !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
+                host.liveness.take(Event::Passed(TICK));
             }
-            // This outlasts the outage, since the hosts of a network do not all come back at once.
-            host.network_was_out = !host.is_heard() && (host.network_was_out || !working.contains(&host.route));
-            let is_spared = farm.spares_callers
-                && !host.has_successor()
-                && farm.clusters.on(name).any(|(_, cluster)| cluster.batch().is_none());
-            if (!is_spared || farm.hears_only_its_own) && !host.link.as_ref().is_some_and(|link| link.has_unheard()) {
-                host.silence += TICK;
-            }
-            let may_be_beyond_cut = !host.is_local && host.is_missed() && host.network_was_out;
-            if is_spared && farm.hears_only_its_own && may_be_beyond_cut && host.silence >= LEASE {
-                host.silence = SILENCE;
-                // Its agent would dial again anyway, and a start that waits for its answer can go elsewhere.
-                host.unlink();
-                spared.push(name.clone());
-            }
-            if host.record.lost_at_s.is_none() {
+            let is_news = host.record.lost_at_s.is_none();
+            if is_news {
                 host.crowding.tick(TICK);
-                expired.extend((host.silence >= LEASE).then(|| name.clone()));
-            } else if host.silence >= LEASE + AWAITED {
+            } else if host.liveness.is_given_up() && !host.record.given_up {
                 host.record.given_up = true;
                 self.leader.journal.write(host.save());
                 self.leader.replan.notify_one();
             }
+            if host.liveness.is_lost() && (is_news || farm.clusters.on(name).next().is_some()) {
+                lost.push((name.clone(), host.liveness.clone()));
+            }
         });
-        // They keep their leases, and lose only the episodes that can run again.
-        for name in spared {
-            self.lose_parts(farm, &name, EXPIRY, |_| true);
-            farm.limbo.remove(&name);
+        for (name, liveness) in lost {
+            self.lose_host(farm, &name, why_lost(&liveness));
+            self.lose_parts(farm, &name, |cluster| why_it_waits_no_longer(cluster, &liveness));
         }
-        let may_live = !expired.is_empty() && self.may_be_cut_off(farm);
-        expired.iter().for_each(|name| self.lose_host(farm, name, EXPIRY, may_live));
-        self.age_limbo(farm, TICK);
     }
+}
+
+fn why_lost(host: &HostLiveness) -> &'static str {
+    if host.is_dead() { "its agent has died" } else { "its lease ran out" }
+}
+
+fn why_it_waits_no_longer(cluster: &Cluster, host: &HostLiveness) -> Option<String> {
+    if host.is_dead() || !cluster.waits_for_hosts() {
+        return Some(why_lost(host).to_owned());
+    }
+    let patience = cluster.episode.patience();
+    let why =
+        || format!("it was silent for the cluster's `patience` of {}", format_duration(patience.as_nanos() as u64));
+    host.has_outlasted(patience).then(why)
 }
 
 /// Sleeps, and says how much longer that took than it should have.

@@ -5,7 +5,6 @@ pub mod fake;
 mod inbox;
 mod knocking;
 pub mod leases;
-mod limbo;
 mod misplaced;
 pub mod stuck;
 
@@ -19,29 +18,19 @@ use lockstep_api::{
     link::{Agent, Load, PartState, ToAgent, ToController},
     moving,
 };
+use lockstep_liveness::{Event, HostLiveness};
 use std::{
     collections::{BTreeMap, HashMap},
     net::SocketAddr,
     sync::Arc,
-    time::Duration,
 };
-
-/// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
-pub const LEASE: Duration = Duration::from_secs(10);
-/// An agent that leaves a quiet link says so, and does not close it. After any other close, a living one is back in well
-/// under this, unless a proxy keeps it out, which [knocking] shows.
-const REDIAL_GRACE: Duration = Duration::from_secs(3);
-
-const EXPIRY: &str = "its lease ran out";
 
 impl Farm {
     fn hang_up(&mut self, link: &Arc<Link>) {
         link.closed.cancel();
         if let Some(host) = self.hosts.get_mut(&link.host).filter(|host| host.is_on(link)) {
-            host.has_hung_up = host.is_heard();
+            host.liveness.take(Event::HungUp);
             host.unlink();
-            host.presumed_silence = (LEASE - REDIAL_GRACE).saturating_sub(host.silence);
-            host.silence += host.presumed_silence;
         }
     }
 
@@ -89,14 +78,19 @@ impl<'a> Hosts<'a> {
     ) -> Result<()> {
         let (farm, name) = (&mut *self.leader.farm(), agent.name.clone());
         if let Some(old) = farm.hosts.get(&name).filter(|old| old.record.agent.incarnation != agent.incarnation) {
-            // Only one agent at a time has a folder. One from elsewhere waits for the old one's clusters to be lost.
-            let may_live = old.record.agent.home != agent.home && old.record.lost_at_s.is_none();
+            // Only one agent at a time has a folder. One from elsewhere waits until the old one is lost, and takes no
+            // clusters from one that it has lived beside.
+            let is_rival = old.record.lost_at_s.is_none() || old.liveness.has_lived_beside(agent.home);
+            let may_live = old.record.agent.home != agent.home && is_rival;
             if old.is_heard() || may_live && !farm.clusters_on(&name).is_empty() {
-                let Agent { pid, address, .. } = old.record.agent;
-                farm.hosts.get_mut(&name).into_iter().for_each(|old| _ = old.namesakes.entry(agent.home).or_default());
+                let (Agent { pid, address, .. }, asked) =
+                    (old.record.agent.clone(), Event::Namesake { home: agent.home });
+                farm.hosts.get_mut(&name).into_iter().for_each(|old| old.liveness.take(asked));
                 return Err(ErrorKind::Conflict.because(format!("process {pid} at {address} is already named {name}")));
             }
-            self.lose_host(farm, &name, "its agent started again", false);
+            let why = "its agent started again";
+            self.lose_host(farm, &name, why);
+            self.lose_parts(farm, &name, |_| Some(why.to_owned()));
         }
         let mut old = farm.hosts.get_mut(&name);
         old.iter_mut().for_each(|old| old.unlink());
@@ -105,7 +99,7 @@ impl<'a> Hosts<'a> {
         let (draining, drain) = (drain.is_some(), drain.unwrap_or_default());
         let host = Host {
             link: Some(link.clone()),
-            has_joined: true,
+            liveness: HostLiveness::linked(),
             ..Host::new(HostRecord { agent, draining, drain, lost_at_s: None, given_up: false })
         };
         if old.is_none_or(|old| old.record.lost_at_s.is_some()) {
@@ -115,7 +109,6 @@ impl<'a> Hosts<'a> {
         farm.hosts.insert_in_order(name.clone(), host);
         farm.show_health(&name);
         farm.evidence.forget_files();
-        farm.limbo.remove(&name);
 
         let mut held: HashMap<_, _> = parts.into_iter().collect();
         farm.stranded.iter_mut().for_each(|(id, (record, _))| record.note_holding(&name, held.contains_key(id)));
@@ -172,8 +165,7 @@ impl<'a> Hosts<'a> {
     fn take_message(self, farm: &mut Farm, link: &Arc<Link>, message: ToController) {
         let name = &*link.host;
         let Some(host) = farm.hosts.get_mut(name).filter(|host| host.is_on(link)) else { return };
-        host.silence = Duration::ZERO;
-        host.namesakes.values_mut().for_each(|was_heard_since| *was_heard_since = true);
+        host.liveness.take(Event::Heard);
         match message {
             ToController::Hello { .. } => link.closed.cancel(),
             ToController::Redialling => host.unlink(),
@@ -210,11 +202,9 @@ impl<'a> Hosts<'a> {
         self.leader.replan.notify_one();
     }
 
-    /// Fences a host: nothing that it holds counts from now on, and it is told to remove all that if it comes back.
-    fn lose_host(self, farm: &mut Farm, name: &str, why: &str, may_live: bool) {
-        let Some(host) = farm.hosts.get_mut(name).filter(|host| host.record.lost_at_s.is_none()) else {
-            return self.lose_parts(farm, name, why, |_| may_live);
-        };
+    /// Gives a host no more work, and drops its link, which ends the calls that wait for it.
+    fn lose_host(self, farm: &mut Farm, name: &str, why: &str) {
+        let Some(host) = farm.hosts.get_mut(name).filter(|host| host.record.lost_at_s.is_none()) else { return };
         if host.record.drain.only_while.is_some() && farm.clusters.on(name).next().is_none() {
             tracing::info!(host = name, "host left");
         } else {
@@ -223,20 +213,18 @@ impl<'a> Hosts<'a> {
         }
         host.unlink();
         (host.record.lost_at_s, host.record.given_up) = (Some(date().as_secs()), false);
-        self.lose_parts(farm, name, why, |_| may_live);
+        self.leader.journal.write(host.save());
+        self.leader.host_lost.notify_waiters();
+        self.leader.replan.notify_one();
     }
 
-    /// Callers' clusters that may live go to [limbo].
-    fn lose_parts(self, farm: &mut Farm, name: &str, why: &str, may_live: impl Fn(ClusterId) -> bool) {
-        farm.limbo.remove(name);
-        for id in farm.clusters_on(name) {
-            if may_live(id) && farm.clusters.get(&id).is_some_and(|cluster| cluster.batch().is_none()) {
-                farm.limbo.insert(name.to_owned(), Duration::ZERO);
-            } else {
-                self.lose_part(farm, id, name, Loss::new(Cause::LostHost, format!("host {name} was lost: {why}")));
-            }
+    /// Fences a lost host's part of each cluster for which there is a reason. It no longer counts, and the host is told to
+    /// remove it if it comes back.
+    fn lose_parts(self, farm: &mut Farm, name: &str, why: impl Fn(&Cluster) -> Option<String>) {
+        let held = farm.clusters.on(name).filter(|(_, cluster)| cluster.part_on(name).is_some_and(|it| !it.is_over()));
+        for (id, why) in Vec::from_iter(held.filter_map(|(id, cluster)| Some((id, why(cluster)?)))) {
+            self.lose_part(farm, id, name, Loss::new(Cause::LostHost, format!("host {name} was lost: {why}")));
         }
-        farm.hosts.get(name).into_iter().for_each(|host| self.leader.journal.write(host.save()));
     }
 
     fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, loss: Loss) {
@@ -336,9 +324,6 @@ impl<'a> Hosts<'a> {
     ) -> Result<api::Host> {
         self.leader.obey(Subject::Host(name.to_owned()), || {
             let farm = &mut *self.leader.farm();
-            if drain {
-                self.end_limbo_of_dead(farm, name);
-            }
             if !drain {
                 farm.health.reopen(name);
                 self.leader.act_on_findings(farm);

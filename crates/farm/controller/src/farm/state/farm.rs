@@ -57,15 +57,9 @@ pub struct Farm {
     pub orphans: Vec<ClusterId>,
     /// Those of each stranded batch. They run no more, but may have left verdicts among its objects.
     pub unsettled: HashMap<String, Vec<(ClusterId, ClusterRecord)>>,
-    /// All hosts have fallen silent together, so the leader may well be the one that is cut off.
-    pub spares_callers: bool,
-    /// That is so though it hears agents on its own machine or another network, which can take the others' episodes.
-    pub hears_only_its_own: bool,
-    /// The lost hosts whose callers' clusters are kept for now, and for how long other hosts have been back without them.
-    pub limbo: HashMap<String, Duration>,
     /// That of the farm, which no term outlasts.
     pub epoch: u64,
-    /// Hosts' silence is counted in ticks, and none ends while the store hangs, or while the leader seems to be cut off.
+    /// Hosts' silence is counted in ticks, and none ends while the store hangs.
     pub lease_tick_began: Option<tokio::time::Instant>,
     pub health: super::Health,
     pub evidence: super::evidence::Evidence,
@@ -135,6 +129,10 @@ impl Farm {
         let is_expected = self.hosts.get(name).is_some_and(Host::is_expected);
         let mut open = self.batches.values().filter(|batch| batch.record.ended_at_s.is_none());
         open.any(|batch| is_expected || batch.queue.as_ref().is_none_or(|queue| queue.fitness.has_proven(name)))
+    }
+
+    pub fn heard_hosts(&self) -> usize {
+        self.hosts.values().filter(|host| host.is_heard()).count()
     }
 
     pub fn clusters_on(&self, host: &str) -> Vec<ClusterId> {

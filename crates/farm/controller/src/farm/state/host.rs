@@ -4,16 +4,12 @@ use super::{crowding::Crowding, link::Link, moves::Drain};
 use crate::store::Write;
 use lockstep_api::{
     self as api, HostState,
-    link::{Agent, LEAST_DISK_BYTES, Load, SILENCE},
+    link::{Agent, LEAST_DISK_BYTES, Load},
 };
+use lockstep_liveness::{Event, HostLiveness};
 use lockstep_placing::Offer;
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::HashMap,
-    net::{IpAddr, UdpSocket},
-    sync::Arc,
-    time::Duration,
-};
+use std::sync::Arc;
 
 pub const HOST_FOLDER: &str = lockstep_state::HOSTS;
 
@@ -30,39 +26,10 @@ pub struct HostRecord {
     pub given_up: bool,
 }
 
-/// What a knock at an agent's own address has found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Presence {
-    /// Its machine says that it is not there.
-    Gone,
-    /// Its machine takes the connection, and it says nothing.
-    Stalled,
-    /// Its machine is powered off or cut off.
-    Unreachable,
-    Answers,
-}
-
 pub struct Host {
     pub record: HostRecord,
     pub link: Option<Arc<Link>>,
-    /// Its address is one of the leader's own, so it is heard in any cut.
-    pub is_local: bool,
-    /// The leader's own address on the network that leads to it.
-    pub route: Option<IpAddr>,
-    /// Since it was last heard there has been a time when no machine on that network was reached.
-    pub network_was_out: bool,
-    /// It has had a link in this term.
-    pub has_joined: bool,
-    /// For how long the leader could have heard it, and has not.
-    pub silence: Duration,
-    /// It closed its link while it was still heard, as an agent that is killed does.
-    pub has_hung_up: bool,
-    /// How much of its silence was only presumed, when its link closed.
-    pub presumed_silence: Duration,
-    /// What the last two knocks have found, since one may be lost.
-    pub knocks: [Option<Presence>; 2],
-    /// The homes of the agents that were refused its name, and whether it has been heard since each first asked.
-    pub namesakes: HashMap<u64, bool>,
+    pub liveness: HostLiveness,
     /// Its last report, without the parts and the trunks.
     pub load: Load,
     pub crowding: Crowding,
@@ -76,22 +43,8 @@ pub fn host_key(name: &str) -> String {
 
 impl Host {
     pub fn new(record: HostRecord) -> Self {
-        Self {
-            is_local: UdpSocket::bind((record.agent.address.ip(), 0)).is_ok(),
-            route: api::link::address_towards(record.agent.address).ok().map(|own| own.to_canonical()),
-            record,
-            link: None,
-            network_was_out: false,
-            has_joined: false,
-            silence: Duration::ZERO,
-            has_hung_up: false,
-            presumed_silence: Duration::ZERO,
-            knocks: [None; 2],
-            namesakes: HashMap::new(),
-            load: Load::default(),
-            crowding: Crowding::default(),
-            flaw: None,
-        }
+        let (liveness, load, crowding) = Default::default();
+        Self { record, link: None, liveness, load, crowding, flaw: None }
     }
 
     pub fn save(&self) -> [Write; 1] {
@@ -99,33 +52,7 @@ impl Host {
     }
 
     pub fn is_heard(&self) -> bool {
-        self.link.is_some() && self.silence < SILENCE
-    }
-
-    /// Whether it has fallen silent as it would in a cut, and is not yet lost.
-    pub fn is_missed(&self) -> bool {
-        self.silence >= SILENCE && !self.has_hung_up && self.record.lost_at_s.is_none()
-    }
-
-    /// Whether its agent is heard, or its machine has shown that the silence is the agent's own.
-    pub fn is_reached(&self) -> bool {
-        self.is_heard() || self.is_missed() && matches!(self.presence(), Some(Presence::Gone | Presence::Stalled))
-    }
-
-    pub fn note_knock(&mut self, found: Presence) {
-        self.knocks = [self.knocks[1], Some(found)];
-        if found != Presence::Gone {
-            self.silence = self.silence.saturating_sub(std::mem::take(&mut self.presumed_silence));
-        }
-    }
-
-    pub fn presence(&self) -> Option<Presence> {
-        self.knocks[0].max(self.knocks[1])
-    }
-
-    /// Whether another agent has come in its place, as after a reboot. Then no cut explains its silence.
-    pub fn has_successor(&self) -> bool {
-        self.namesakes.values().any(|was_heard_since| !was_heard_since)
+        self.liveness.is_heard()
     }
 
     /// A drain that SIGTERM began ends with its agent.
@@ -212,6 +139,7 @@ impl Host {
     }
 
     pub fn unlink(&mut self) {
+        self.liveness.take(Event::Unlinked);
         if let Some(link) = self.link.take() {
             link.closed.cancel();
         }

@@ -41,7 +41,7 @@ pub use evidence::Censuses;
 pub use farm::Farm;
 pub use fitness::Fitness;
 pub use health::{Census, Health, Peer, Ruling};
-pub use host::{HOST_FOLDER, Host, HostRecord, Presence, host_key};
+pub use host::{HOST_FOLDER, Host, HostRecord, host_key};
 pub use job::{Open, Pending, recording_folder, recording_key};
 pub use kept::{digest_of, kept_folder, kept_key, note_kept};
 pub use link::{Heard, Link, Mail, out_of_reach};

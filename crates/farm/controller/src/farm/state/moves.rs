@@ -62,7 +62,11 @@ impl Gate {
     pub fn stops(&self, request: &Request) -> bool {
         use Command::{Commit, Release, Renew, StatusAt};
         self.is_shut
-            || !matches!(request, Request::Command(Renew { .. } | Release { .. } | StatusAt { .. } | Commit { .. }))
+            || !matches!(
+                request,
+                Request::Command(Renew { .. } | Release { .. } | StatusAt { .. } | Commit { .. })
+                    | Request::ReleaseOnce { .. }
+            )
     }
 
     pub fn keep(&mut self, part: usize, request: Request) -> Call {

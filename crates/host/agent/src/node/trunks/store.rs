@@ -16,7 +16,7 @@ use tokio_util::io::ReaderStream;
 const BUFFER_BYTES: usize = 1 << 20;
 
 pub enum Store {
-    Farm { client: Client, token: String, drafts: PathBuf },
+    Farm { client: Box<Client>, token: String, drafts: PathBuf },
     Shelf(TrunkShelf),
 }
 

@@ -1,0 +1,58 @@
+//! Requests about a caller's cluster that waits for a lost host.
+//!
+//! None of them ends that wait. They get an error that says what it is for, and commands ask again.
+
+use crate::farm::{
+    leader::Leader,
+    state::{Farm, Host, Part, STATUS_RETRY_GAP},
+};
+use lockstep_api::{ClusterId, Error, ErrorKind, Result};
+use lockstep_episode::units::format_duration;
+
+impl Farm {
+    /// A host of a caller's cluster that is like this, if the cluster waits for its part there.
+    fn awaited_host(&self, id: ClusterId, is_such: impl Fn(&Host) -> bool) -> Option<&str> {
+        let cluster = self.clusters.get(&id).filter(|cluster| cluster.waits_for_hosts())?;
+        let is_awaited = |part: &&Part| !part.is_over() && self.hosts.get(&part.host).is_some_and(&is_such);
+        cluster.parts.iter().find(is_awaited).map(|part| &*part.host)
+    }
+
+    pub(super) fn check_within_reach(&self, id: ClusterId) -> Result<()> {
+        let Some(host) = self.awaited_host(id, |host| host.record.lost_at_s.is_some()) else { return Ok(()) };
+        let patience = format_duration(self.clusters[&id].episode.patience().as_nanos() as u64);
+        Err(Error::of_silent_host(format_args!(
+            "{host}. Cluster {id} goes on if that is back within its `patience` of {patience}; `lockstep rm {id}` gives it up"
+        )))
+    }
+}
+
+impl Leader {
+    /// Waits for something that needs a cluster's hosts and is safe to repeat, unless one of them is lost.
+    pub async fn while_within_reach<T>(&self, id: ClusterId, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let loss = async {
+            loop {
+                let lost = self.host_lost.notified();
+                self.farm().check_within_reach(id)?;
+                lost.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            // A call that was under way has failed with the host's link.
+            done = work => done.or_else(|error| match error.kind {
+                ErrorKind::Unavailable => self.farm().check_within_reach(id).and(Err(error)),
+                _ => Err(error),
+            }),
+            lost = loss => lost,
+        }
+    }
+
+    /// Comes before a request that must not happen twice, since nobody could say whether a silent host has had it.
+    pub(in crate::farm) async fn await_hosts_of(&self, id: ClusterId) -> Result<()> {
+        while self.farm().awaited_host(id, |host| !host.is_heard()).is_some() {
+            self.farm().check_within_reach(id)?;
+            tokio::time::sleep(STATUS_RETRY_GAP).await;
+        }
+        Ok(())
+    }
+}
