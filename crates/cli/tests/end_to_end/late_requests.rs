@@ -52,7 +52,7 @@ impl Proxy {
     }
 }
 
-fn read_request(caller: &TcpStream) -> Option<String> {
+pub fn read_request(caller: &TcpStream) -> Option<String> {
     let mut reader = BufReader::new(caller);
     let head = Vec::from_iter((&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
     head.first()?;
@@ -61,7 +61,7 @@ fn read_request(caller: &TcpStream) -> Option<String> {
     reader.take(length.unwrap_or(0)).read_to_string(&mut request).ok().map(|_| request)
 }
 
-fn deliver(controller: &str, request: &str) -> std::io::Result<String> {
+pub fn deliver(controller: &str, request: &str) -> std::io::Result<String> {
     let (mut stream, mut answer) = (TcpStream::connect(controller)?, String::new());
     stream.write_all(request.as_bytes())?;
     stream.read_to_string(&mut answer).map(|_| answer)

@@ -69,6 +69,7 @@ mod library_loops;
 mod long_waits;
 mod loose_ends;
 mod lost_output;
+mod lost_requests;
 mod mapped_disk;
 mod members;
 mod memory;

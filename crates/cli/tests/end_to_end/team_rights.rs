@@ -48,6 +48,7 @@ n y n y  - y  GET /v1/clusters/{id}/warps
 n y n y  - y  GET /v1/clusters/{id}/output
 n y n y  - y  POST /v1/clusters/{id}/recording
 y n n n  - n  POST /v1/clusters/{id}/pause
+y n n n  - n  GET /v1/clusters/{id}/pause
 y n n n  - n  POST /v1/clusters/{id}/resume
 y n n n  - n  POST /v1/clusters/{id}/forks
 y n n n  - n  POST /v1/clusters/{id}/faults
