@@ -51,7 +51,7 @@ fn a_paused_host_stops_its_clusters_time_and_is_fenced() {
     let nap = eventually("it has a guest", || Some(guests_under(&paused)).filter(|guests| !guests.is_empty()));
     signal_each(&nap, Signal::STOP);
     let _other = nodes.agent("other", 4);
-    let spread = nodes.start(SPREAD_TICKERS);
+    let spread = nodes.start(&format!("patience = '10s'\n{SPREAD_TICKERS}"));
     let before_ns =
         eventually("it warps", || nodes.status(&spread)["clock_ns"].as_u64().filter(|ns| *ns > 10_000_000_000));
     paused.signal(Signal::STOP);

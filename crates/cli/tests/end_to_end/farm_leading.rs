@@ -81,7 +81,7 @@ fn nor_does_it_fence_its_only_host() {
 fn a_command_that_already_waits_hears_that_the_only_host_has_stalled() {
     let nodes = Nodes::new(1);
     let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
-    let id = nodes.start(&napper("e", 9999.0, 0));
+    let id = nodes.start(&format!("patience = '10s'\n{}", napper("e", 9999.0, 0)));
     let mut waiting = spawn(nodes.command(&["wait", &id]));
     agent.signal(Signal::STOP);
     assert_eq!(eventually("it is told", || waiting.0.try_wait().unwrap()).code(), Some(3));
@@ -103,21 +103,27 @@ fn a_bare_request_that_already_waits_hears_that_the_only_host_has_died() {
 }
 
 #[test]
-fn one_that_may_be_cut_off_itself_is_told_to_ask_again_and_then_hears_of_a_stall() {
+fn one_that_waits_for_a_stalled_host_is_told_so_and_hears_of_a_failure_only_after_the_clusters_patience() {
     let nodes = Nodes::new(1);
-    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
-    let id = nodes.start(&napper("e", 9999.0, 0));
+    let (_controller, agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    let ids = ["patience = '10s'", ""].map(|keys| nodes.start(&format!("{keys}\n{}", napper("e", 9999.0, 0))));
     let answer = |waiting: TcpStream| {
         waiting.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         io::read_to_string(waiting).unwrap()
     };
-    let waiting = wait_for(&nodes, &id);
+    let waiting = ids.each_ref().map(|id| wait_for(&nodes, id));
     agent.signal(Signal::STOP);
-    // A crowded controller may read the first only after the silence has begun.
-    let [first, second] = [answer(waiting), answer(wait_for(&nodes, &id))];
-    assert!(first.contains("every host has stalled") || first.contains(r#""state":"failed""#), "{first}");
-    assert!(second.contains(r#""state":"failed""#), "{second}");
-    kill(&mut agent);
+    let [hasty, patient] = waiting.map(answer);
+    assert!(hasty.contains(r#""state":"failed""#) && hasty.contains("`patience` of 10s"), "{hasty}");
+    assert!(patient.starts_with("HTTP/1.1 503") && patient.contains("`patience` of 10m"), "{patient}");
+    agent.signal(Signal::CONT);
+    assert_eq!(
+        ids.map(|id| eventually("it answers", || Some(nodes.lockstep(&["status", &id, "--json"]))
+            .filter(|it| it.code == Some(0)))
+        .json()["state"]
+            .clone()),
+        ["failed", "running"]
+    );
 }
 
 fn wait_for(nodes: &Nodes, id: &str) -> TcpStream {

@@ -135,7 +135,7 @@ fn streams_from_a_paused_host_end_in_errors() {
     let nodes = Nodes::new(1);
     let (_controller, agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 2));
     nodes.write("e.toml", server("print('up')", "c.sendall(b'hello'); time.sleep(9999)"));
-    let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "10s", "--patience", "10s"]).ok();
     let (mut exec, _) = begun(nodes.command(&["exec", &id, "m", "--", "sh", "-c", "echo; sleep 9999"]));
     let (mut logs, _) = begun(nodes.command(&["logs", &id, "m", "--follow"]));
     let (mut forward, address) = begun(nodes.command(&["forward", &id, "m:80"]));

@@ -637,7 +637,7 @@ async fn no_host_is_blamed_while_the_store_stalls() {
     let (leader, commit) = stores.load(usize::MAX).await;
     let is_lost = |farm: &super::Farm| farm.hosts[HOST].record.lost_at_s.is_some();
     let watch = || super::Hosts::of(&leader).keep_watching_leases();
-    tokio::time::timeout(super::hosts::LEASE + Duration::from_secs(1), watch()).await.unwrap_err();
+    tokio::time::timeout(lockstep_liveness::LEASE + Duration::from_secs(1), watch()).await.unwrap_err();
     assert!(!is_lost(&leader.farm()));
     tokio::select! {
         () = commit => unreachable!(),
@@ -653,64 +653,10 @@ async fn a_leader_that_no_host_has_found_says_so_as_soon_as_one_whose_hosts_fall
     stores.state.write().leader = Some(Candidate { url: String::new(), lock: 1, home: None, renews: true });
     let work = async |leader: &Arc<Leader>| {
         tokio::select! {
-            never = leader.keep_listening() => match never {},
-            () = until(leader, |_| super::hears_no_host(&stores.state.read())) => leader.since.elapsed(),
+            never = leader.keep_storing_reach() => match never {},
+            () = until(leader, |_| super::stored_reach(&stores.state.read()) == Some(0)) => leader.since.elapsed(),
         }
     };
     let took = stores.term(usize::MAX, work).await.unwrap();
     assert!((3000..3300).contains(&took.as_millis()), "{took:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_only_host_is_not_fenced_if_an_owner_has_fallen_silent_with_it() {
-    for owner_is_cut_off in [true, false] {
-        let work = async |leader: &Arc<Leader>| {
-            let _agent = super::hosts::fake::FakeAgent::join(leader, HOST);
-            let origin = Origin::Caller { episode: String::new(), team: <_>::default() };
-            let (hosts, kind) = (vec![HOST.to_owned()], Kind::of(&episode()));
-            let mut cluster = Cluster::new(origin, Arc::new(episode()), kind, hosts, Demand::default());
-            cluster.owner = Some(Owner { name: "me".to_owned(), lease_ms: 30_000 });
-            leader.add_cluster(&mut leader.farm(), ClusterId(1), cluster);
-            let renew = async {
-                for nth in 0..20 {
-                    tokio::time::sleep(Duration::from_secs(3)).await;
-                    if nth == 0 || !owner_is_cut_off {
-                        leader.controller.note_request();
-                        leader.renew_owner("me", &<_>::default());
-                    }
-                }
-            };
-            tokio::select! {
-                never = super::Hosts::of(leader).keep_watching_leases() => match never {},
-                never = leader.keep_watching_owners() => match never {},
-                never = leader.keep_listening() => match never {},
-                () = renew => leader.farm().clusters.contains_key(&ClusterId(1)),
-            }
-        };
-        assert_eq!(Stores::new().lead(work).await, owner_is_cut_off);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_only_host_is_fenced_only_once_somebody_else_is_heard_or_ten_minutes_have_passed() {
-    for (request_s, lost_s) in [(None, 600..620), (Some(100), 100..115), (Some(4), 10..14)] {
-        let work = async |leader: &Arc<Leader>| {
-            let (_agent, began) = (super::hosts::fake::FakeAgent::join(leader, HOST), tokio::time::Instant::now());
-            let watch = async {
-                while leader.farm().hosts[HOST].record.lost_at_s.is_none() {
-                    tokio::time::sleep(Duration::from_secs(1)).await;
-                    if request_s == Some(began.elapsed().as_secs()) {
-                        leader.controller.note_request();
-                    }
-                }
-            };
-            tokio::select! {
-                never = super::Hosts::of(leader).keep_watching_leases() => match never {},
-                never = leader.keep_listening() => match never {},
-                () = watch => began.elapsed().as_secs(),
-            }
-        };
-        let after_s = Stores::new().lead(work).await;
-        assert!(lost_s.contains(&after_s), "{request_s:?}: {after_s}");
-    }
 }

@@ -159,10 +159,10 @@ mod tests {
     async fn a_lease_stands_still_in_a_cut_though_its_owner_was_heard_in_it() {
         let work = async |leader: &Arc<Leader>| {
             let _agent = FakeAgent::join(leader, HOST);
+            FakeAgent::join(leader, "away").hang_up();
             let id = add_callers(leader).await;
             {
                 let farm = &mut *leader.farm();
-                (farm.spares_callers, farm.hears_only_its_own) = (true, true);
                 farm.lease(id, Some(Owner { name: "owner".to_owned(), lease_ms: 60_000 }));
             }
             // The wait for a claim shows when a tick has passed.

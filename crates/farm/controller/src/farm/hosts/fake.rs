@@ -78,7 +78,7 @@ impl FakeAgent {
     }
 
     pub fn rest_all(leader: &Leader) {
-        leader.farm().hosts.iter_mut().for_each(|(_, host)| host.crowding.tick(super::LEASE));
+        leader.farm().hosts.iter_mut().for_each(|(_, host)| host.crowding.tick(lockstep_liveness::LEASE));
         leader.replan.notify_one();
     }
 

@@ -92,7 +92,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_leader_knocks_at_a_host_that_it_does_not_hear_and_tells_its_agent_from_another() {
-        for (later_lives, expected) in [(0, Presence::Answers), (1, Presence::Gone)] {
+        for (later_lives, is_dead) in [(0, false), (1, true)] {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
             let agent = Agent { address: listener.local_addr().unwrap(), ..FakeAgent::describe("host") };
             let answer = link::knock(agent.incarnation + later_lives);
@@ -106,20 +106,22 @@ mod tests {
                 let joined = FakeAgent::join_as(leader, agent, Vec::new()).unwrap();
                 add_callers(leader).await;
                 joined.hang_up();
+                let earlier = Event::Knocked { is_refused: !is_dead };
+                leader.farm().hosts.iter_mut().for_each(|(_, host)| host.liveness.take(earlier));
+                let would_be_dead = || {
+                    let mut later = leader.farm().hosts["host"].liveness.clone();
+                    later.take(Event::Passed(lockstep_liveness::LEASE));
+                    later.is_dead()
+                };
                 let found = async {
-                    loop {
+                    while would_be_dead() != is_dead {
                         sleep(Duration::from_millis(10)).await;
-                        // On a slow machine a knock may time out.
-                        if let Some(found @ (Presence::Answers | Presence::Gone)) =
-                            leader.farm().hosts["host"].knocks[1]
-                        {
-                            return found;
-                        }
                     }
                 };
+                let found = tokio::time::timeout(Duration::from_secs(60), found);
                 tokio::select! { never = Hosts::of(leader).keep_knocking() => match never {}, found = found => found }
             };
-            assert_eq!(Stores::new().term(usize::MAX, work).await, Some(expected));
+            Stores::new().term(usize::MAX, work).await.unwrap().unwrap();
         }
     }
 }

@@ -98,6 +98,7 @@ mod tests {
     };
     use futures_util::FutureExt;
     use lockstep_api::HostState;
+    use lockstep_liveness::LEASE;
     use std::sync::Arc;
 
     #[tokio::test]
@@ -120,6 +121,7 @@ mod tests {
             agents[0].send(lockstep_api::link::ToController::Redialling);
             agents.into_iter().for_each(FakeAgent::hang_up);
             let farm = &mut *leader.farm();
+            farm.hosts.iter_mut().for_each(|(_, host)| host.liveness.take(Event::Knocked { is_refused: true }));
             (1..LEASE.as_millis() / TICK.as_millis()).for_each(|_| Hosts::of(leader).tick(farm));
             assert_eq!(["living", "dead"].map(|name| farm.hosts[name].state()), [HostState::Silent, HostState::Lost]);
         };
@@ -127,42 +129,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_call_to_a_host_that_is_spared_fails_after_a_lease_and_its_cluster_stays() {
+    async fn a_call_to_a_silent_host_fails_after_a_lease_and_its_cluster_stays() {
         let work = async |leader: &Arc<Leader>| {
             let _dead = FakeAgent::join(leader, HOST);
             let id = add_callers(leader).await;
             let farm = &mut *leader.farm();
-            farm.hosts.iter_mut().for_each(|(_, host)| host.is_local = false);
-            (farm.spares_callers, farm.hears_only_its_own) = (true, true);
             let call = farm.call_host(HOST, id, lockstep_api::link::Request::Launch);
             (0..LEASE.as_millis() / TICK.as_millis()).for_each(|_| Hosts::of(leader).tick(farm));
             assert_eq!(call.now_or_never().and_then(Result::err), Some(out_of_reach(HOST)));
             (0..100).for_each(|_| Hosts::of(leader).tick(farm));
-            assert!(farm.hosts[HOST].state() == HostState::Silent && farm.clusters[&id].loss.is_none());
+            assert!(farm.hosts[HOST].state() == HostState::Lost && farm.clusters[&id].loss.is_none());
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
-    }
-
-    #[tokio::test]
-    async fn a_host_is_spared_only_if_its_own_network_has_been_out_since_it_was_heard() {
-        let state_if_neighbour_is_silent = async |ticks: std::ops::Range<u32>| {
-            let work = async |leader: &Arc<Leader>| {
-                let _agents = [HOST, "neighbour"].map(|name| FakeAgent::join(leader, name));
-                add_callers(leader).await;
-                let farm = &mut *leader.farm();
-                farm.hosts.iter_mut().for_each(|(_, host)| host.is_local = false);
-                (farm.spares_callers, farm.hears_only_its_own) = (true, true);
-                for tick in 0..100 {
-                    farm.hosts.get_mut("neighbour").unwrap().silence = SILENCE * u32::from(ticks.contains(&tick));
-                    Hosts::of(leader).tick(farm);
-                }
-                farm.hosts[HOST].state()
-            };
-            Stores::new().term(usize::MAX, work).await.unwrap()
-        };
-        assert_eq!(state_if_neighbour_is_silent(0..0).await, HostState::Lost);
-        // The neighbour is back first, just before the lease would end.
-        assert_eq!(state_if_neighbour_is_silent(0..38).await, HostState::Silent);
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ mod retries;
 mod scale;
 mod shares;
 mod sick_hosts;
+mod silence;
 
 use crate::principal::Principal;
 use crate::{

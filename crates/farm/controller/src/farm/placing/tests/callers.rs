@@ -1,7 +1,6 @@
 //! Callers' requests, on a farm whose hosts differ or whose store is slow.
 
 use super::*;
-use crate::farm::state::Presence;
 
 #[tokio::test]
 async fn a_start_is_bad_input_only_once_every_host_has_refused_it() {
@@ -55,77 +54,8 @@ async fn a_hold_is_kept_while_its_grant_waits_for_the_store() {
     stores.stalled_term(hold).await;
 }
 
-#[tokio::test]
-async fn a_request_in_a_cut_from_the_only_host_costs_no_other_cluster() {
-    let work = async |leader: &Arc<Leader>| {
-        let mut only = FakeAgent::join(leader, "only");
-        let ids = [start(leader, &mut only, 0).await, start(leader, &mut only, 0).await];
-        only.hang_up();
-        let lose = async {
-            while leader.farm().limbo.is_empty() {
-                leader.controller.note_request();
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                assert!(leader.farm().clusters[&ids[1]].loss.is_none());
-            }
-        };
-        tokio::time::pause();
-        let lasting =
-            async { tokio::join!(Hosts::of(leader).keep_watching_leases(), leader.doubt_caller(Some(ids[0]))) };
-        tokio::select! { _ = lasting => {}, () = lose => tokio::time::resume() }
-        FakeAgent::join_as(leader, FakeAgent::describe("only"), ids.map(|id| (id, PartState::Paused)).into()).unwrap();
-        ids.map(|id| leader.farm().clusters.get(&id).is_some_and(Cluster::is_paused))
-    };
-    assert_eq!(Stores::new().term(usize::MAX, work).await, Some([false, true]));
-}
-
-/// Lets this long pass on a paused clock, in which each knock at a host finds the same.
-async fn count_silence(leader: &Arc<Leader>, host: &str, found: Presence, seconds: u64) {
-    leader.farm().hosts.get_mut(host).unwrap().note_knock(found);
-    tokio::time::pause();
-    let _ = tokio::time::timeout(Duration::from_secs(seconds), Hosts::of(leader).keep_watching_leases()).await;
-    tokio::time::resume();
-}
-
-#[tokio::test]
-async fn what_a_request_costs_in_a_cut_from_the_only_host_depends_on_what_a_knock_finds() {
-    for (found, only_reads, lives) in [
-        (Presence::Answers, false, true),
-        (Presence::Unreachable, true, true),
-        (Presence::Unreachable, false, false),
-        (Presence::Stalled, true, false),
-        (Presence::Gone, true, false),
-    ] {
-        let work = async |leader: &Arc<Leader>| {
-            let id = start(leader, &mut FakeAgent::join(leader, "only"), 0).await;
-            let _request = if only_reads { &leader.onlookers } else { &leader.askers }.enter(Some(id));
-            count_silence(leader, "only", found, 60).await;
-            FakeAgent::join_as(leader, FakeAgent::describe("only"), vec![(id, PartState::Paused)]).unwrap();
-            leader.farm().clusters.get(&id).is_some_and(Cluster::is_paused)
-        };
-        assert_eq!(Stores::new().term(usize::MAX, work).await, Some(lives), "{found:?} {only_reads}");
-    }
-}
-
-#[tokio::test]
-async fn a_closed_link_shortens_the_lease_only_of_an_agent_that_has_gone_and_a_drain_waits_for_any_other() {
-    for found in [Presence::Answers, Presence::Unreachable, Presence::Gone] {
-        let work = async |leader: &Arc<Leader>| {
-            let mut only = FakeAgent::join(leader, "only");
-            start(leader, &mut only, 0).await;
-            only.hang_up();
-            count_silence(leader, "only", found, 9).await;
-            let is_lost_early = leader.farm().hosts["only"].record.lost_at_s.is_some();
-            count_silence(leader, "only", found, 3).await;
-            let host = Hosts::of(leader).drain("only", true).unwrap();
-            assert_eq!((host.state, host.unmoved), (lockstep_api::HostState::Lost, 0));
-            [is_lost_early, host.clusters == 0]
-        };
-        assert_eq!(Stores::new().term(usize::MAX, work).await, Some([found == Presence::Gone; 2]), "{found:?}");
-    }
-}
-
 /// Serves the API, and gives a client of it.
-fn client_of(leader: &Leader) -> lockstep_api::Client {
+pub(super) fn client_of(leader: &Leader) -> lockstep_api::Client {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(crate::http::serve(listener, leader.controller.clone()));
@@ -153,12 +83,14 @@ async fn a_holds_renewal_waits_for_no_commit() {
 #[tokio::test]
 async fn a_new_token_waits_until_somebody_leads() {
     let work = async |leader: &Arc<Leader>| {
-        let (controller, client) = (&leader.controller, client_of(leader));
+        // An agent's requests are noted as they arrive.
+        let (controller, url) = (&leader.controller, client_of(leader).servers()[0].to_string());
+        let client = lockstep_api::Client::for_agent(&url, "token", "noted").unwrap();
         controller
             .role
             .send_replace(crate::Role::Refusing { why: ErrorKind::Unavailable.because("restoring"), farm: None });
         let lead = async {
-            until(|| controller.last_request.lock().is_some()).await;
+            until(|| controller.petitioners.lock().count(Duration::ZERO) > 0).await;
             controller.role.send_replace(crate::Role::Leading(leader.clone()));
         };
         let grant =
@@ -178,27 +110,4 @@ async fn a_batch_that_is_named_by_dots_is_bad_input() {
         }
     };
     Stores::new().term(usize::MAX, work).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_reader_is_told_at_once_that_the_only_host_is_lost_and_out_of_reach() {
-    let work = async |leader: &Arc<Leader>| {
-        let id = start(leader, &mut FakeAgent::join(leader, "only"), 0).await;
-        count_silence(leader, "only", Presence::Unreachable, 11).await;
-        crate::farm::Inspector::of(leader).status(id).await.unwrap_err().kind
-    };
-    assert_eq!(Stores::new().term(usize::MAX, work).await, Some(ErrorKind::Conflict));
-}
-
-#[tokio::test]
-async fn a_client_waits_for_the_only_host_to_come_back_unless_it_prefers_not_to() {
-    let work = async |leader: &Arc<Leader>| {
-        let id = start(leader, &mut FakeAgent::join(leader, "only"), 0).await;
-        count_silence(leader, "only", Presence::Unreachable, 11).await;
-        leader.controller.role.send_replace(crate::Role::Leading(leader.clone()));
-        let client = client_of(leader);
-        let plain = client.request(hyper::Method::GET, &["clusters", &id.to_string()]).send().await.unwrap();
-        (plain.status().as_u16(), client.status_within_reach(id).await.unwrap_err().kind)
-    };
-    assert_eq!(Stores::new().term(usize::MAX, work).await, Some((503, ErrorKind::Conflict)));
 }

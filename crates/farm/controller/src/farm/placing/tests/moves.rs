@@ -136,132 +136,6 @@ async fn a_removal_that_has_waited_for_the_store_spares_a_later_move_to_that_hos
 }
 
 #[tokio::test]
-async fn hosts_that_fall_silent_together_keep_callers_clusters_for_ten_minutes_whoever_is_heard() {
-    let work = async |leader: &Arc<Leader>| {
-        start(leader, &mut FakeAgent::join(leader, "holder"), 0).await;
-        FakeAgent::join(leader, "idle");
-        tokio::time::pause();
-        let began = tokio::time::Instant::now();
-        let lost_after_s = async |name: &str| {
-            while leader.farm().hosts[name].record.lost_at_s.is_none() {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                leader.controller.note_request();
-            }
-            began.elapsed().as_secs()
-        };
-        tokio::select! {
-            never = Hosts::of(leader).keep_watching_leases() => match never {},
-            never = leader.keep_listening() => match never {},
-            lost_s = async { [lost_after_s("idle").await, lost_after_s("holder").await] } => lost_s,
-        }
-    };
-    let lost_s = Stores::new().term(usize::MAX, work).await.unwrap();
-    assert!(matches!(lost_s, [10..15, 600..630]), "{lost_s:?}");
-}
-
-#[tokio::test]
-async fn a_leader_that_hears_only_its_own_machine_offers_its_place_and_keeps_callers_clusters() {
-    let cases: [(fn(&mut crate::farm::state::Host), _, _); 4] = [
-        (|silent| silent.is_local = false, 1, (true, true)),
-        (|silent| (silent.is_local, silent.has_joined) = (false, false), 1, (false, true)),
-        (|silent| silent.is_local = true, 1, (false, false)),
-        (|silent| silent.is_local = false, 0, (false, false)),
-    ];
-    for (describe, idle, expected) in cases {
-        let stores = Stores::new();
-        stores.state.write().leader =
-            Some(lockstep_state::Candidate { url: String::new(), lock: 1, home: None, renews: true });
-        let work = async |leader: &Arc<Leader>| {
-            start(leader, &mut FakeAgent::join(leader, "holder"), 0).await;
-            (0..idle).for_each(|_| drop(FakeAgent::join(leader, "idle")));
-            leader.farm().hosts.iter_mut().for_each(|(_, host)| describe(host));
-            let local = FakeAgent::join(leader, "local");
-            tokio::time::pause();
-            let watch = async {
-                let mut has_offered = false;
-                for _ in 0..60 {
-                    tokio::time::sleep(Duration::from_secs(1)).await;
-                    local.report_disk(1 << 30);
-                    has_offered |= crate::farm::hears_no_host(&stores.state.read());
-                }
-                (has_offered, leader.farm().hosts["holder"].record.lost_at_s.is_none())
-            };
-            tokio::select! {
-                never = Hosts::of(leader).keep_watching_leases() => match never {},
-                never = leader.keep_listening() => match never {},
-                found = watch => found,
-            }
-        };
-        assert_eq!(stores.term(usize::MAX, work).await, Some(expected));
-        tokio::time::resume();
-    }
-}
-
-#[tokio::test]
-async fn hosts_that_are_spared_hold_back_neither_their_episodes_nor_the_loss_of_a_local_agent() {
-    placing(&Stores::new(), async |leader| {
-        let mut holder = FakeAgent::join(leader, "holder");
-        let kept = start(leader, &mut holder, 0).await;
-        submit(leader, BATCH, &[PLAIN], None).await;
-        holder.launch().await;
-        Hosts::of(leader).drain("holder", true).unwrap();
-        let mut killed = FakeAgent::join(leader, "killed");
-        start(leader, &mut killed, 0).await;
-        let mut other = FakeAgent::join(leader, "other");
-        Hosts::of(leader).drain("killed", true).unwrap();
-        start(leader, &mut other, 0).await;
-        leader.farm().hosts.iter_mut().for_each(|(name, host)| host.is_local = *name == "killed");
-        let local = FakeAgent::join(leader, "local");
-        killed.hang_up();
-        tokio::time::pause();
-        let watch = async {
-            for _ in 0..30 {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                local.report_disk(1 << 30);
-            }
-        };
-        tokio::select! {
-            never = Hosts::of(leader).keep_watching_leases() => match never {},
-            never = leader.keep_listening() => match never {},
-            () = watch => tokio::time::resume(),
-        }
-        let farm = leader.farm();
-        assert!(farm.hosts["killed"].record.lost_at_s.is_some() && farm.clusters[&kept].is_paused());
-        let is_awaited = |cluster: &Cluster| cluster.part_on("holder").is_some_and(|part| !part.is_over());
-        assert_eq!(farm.clusters.values().filter(|cluster| is_awaited(cluster)).count(), 1);
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn the_only_host_that_was_lost_brings_a_callers_cluster_back_unless_somebody_has_needed_an_answer() {
-    for (is_asked, incarnation, lives) in [(false, 1, true), (true, 1, false), (false, 2, false)] {
-        let work = async |leader: &Arc<Leader>| {
-            let mut only = FakeAgent::join(leader, "only");
-            let id = start(leader, &mut only, 0).await;
-            only.hang_up();
-            let wait = async {
-                while leader.farm().hosts["only"].record.lost_at_s.is_none() {
-                    tokio::time::sleep(Duration::from_secs(1)).await;
-                    leader.controller.note_request();
-                }
-            };
-            tokio::time::pause();
-            tokio::select! {
-                never = Hosts::of(leader).keep_watching_leases() => match never {},
-                _ = leader.doubt_caller(None), if is_asked => {}
-                () = wait => {}
-            }
-            tokio::time::resume();
-            let agent = lockstep_api::link::Agent { incarnation, ..FakeAgent::describe("only") };
-            FakeAgent::join_as(leader, agent, vec![(id, PartState::Paused)]).unwrap();
-            leader.farm().clusters.get(&id).is_some_and(Cluster::is_paused)
-        };
-        assert_eq!(Stores::new().term(usize::MAX, work).await, Some(lives));
-    }
-}
-
-#[tokio::test]
 async fn the_only_host_starts_no_branch_once_it_is_drained() {
     draining(&Stores::new(), async |leader| {
         let mut old = FakeAgent::join(leader, "old");
@@ -323,12 +197,10 @@ async fn a_silent_host_is_not_spared_once_another_agent_has_come_in_its_place() 
             let join = async {
                 while is_refused() {
                     tokio::time::sleep(Duration::from_secs(1)).await;
-                    leader.controller.note_request();
                 }
             };
             tokio::select! {
                 never = Hosts::of(leader).keep_watching_leases() => match never {},
-                never = leader.keep_listening() => match never {},
                 () = join => tokio::time::resume(),
             }
             began.elapsed().as_secs()

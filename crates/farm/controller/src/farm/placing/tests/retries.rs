@@ -227,7 +227,13 @@ async fn the_wait_for_a_lost_host_goes_by_time_that_has_passed_and_not_by_dates(
             let _agent = FakeAgent::join(leader, "new");
             leader.farm().hosts.get_mut("new").unwrap().record.lost_at_s = Some(lost_at_s);
             assert!(leader.farm().hosts["new"].is_expected());
-            leader.farm().hosts.get_mut("new").unwrap().silence = std::time::Duration::from_secs(610);
+            leader
+                .farm()
+                .hosts
+                .get_mut("new")
+                .unwrap()
+                .liveness
+                .take(lockstep_liveness::Event::Passed(Duration::from_secs(610)));
             tokio::select! {
                 () = until(|| !leader.farm().hosts["new"].is_expected()) => {}
                 never = Hosts::of(leader).keep_watching_leases() => match never {},
