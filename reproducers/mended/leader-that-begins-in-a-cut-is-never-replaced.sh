@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: A controller that begins to lead while it is cut off with an agent on its machine is not replaced, so the rest of the farm gets no answer until the cut ends.
-# Needs luck: it rests on real time, since the leader must come back in time.
+# A controller that begins to lead while it is cut off with an agent on its machine is replaced by one that more agents reach.
 # It needs root, for network namespaces. CONTROL=1 leaves out the leader's restart in the cut.
 unshare --net true || exit 2
 PYTHONPATH=$LOCKSTEP_TREE/reproducers PATH=$PATH:/usr/sbin exec unshare --net python3 -B - <<'PY'
