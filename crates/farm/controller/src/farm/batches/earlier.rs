@@ -52,7 +52,6 @@ impl Batches<'_> {
             if blake3::hash(&serde_json::to_vec(&old)?).to_hex().as_str() == stored {
                 return Ok(None);
             }
-            old.episodes.iter_mut().chain(&mut new.episodes).for_each(Episode::forget_marks);
             // Up to 9b1f49ad a retry named no failure, and a shrink may have had no record. Up to 0ff946fc neither had a
             // plan, and a retry had only the written branches of its file.
             if old.retry.as_ref().is_none_or(|old| old.plan.is_none()) && new.retry.is_some() {
@@ -63,6 +62,7 @@ impl Batches<'_> {
                     ..it
                 });
             }
+            old.episodes.iter_mut().chain(&mut new.episodes).for_each(Episode::forget_marks);
             if old != new {
                 // It may not have had tables.
                 for episode in &mut new.episodes {
