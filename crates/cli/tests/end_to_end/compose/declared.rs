@@ -182,3 +182,19 @@ fn results_of_another_owner_in_a_mounted_folder_do_not_change_a_batch() {
         farm.with_images(&[&["run", "c.yaml"][..], &flags].concat()).exits(0);
     }
 }
+
+#[test]
+fn nothing_that_was_made_for_a_waiting_service_outlasts_its_start() {
+    let farm = Farm::up(1);
+    let script = "touch made; grep -q localhost /etc/hosts; test -x $ANTITHESIS_STOP_FAULTS; echo sound; sleep 1d";
+    let mut worker = service(script, after("init", &["v:/v"]));
+    worker["working_dir"] = json!("/v/work");
+    let [etc, run] = ["v:/etc", "v:/run"].map(|mount| service(script, after("init", &[mount])));
+    let init = service("sleep 9; ls /v", json!({"volumes": ["v:/v"]}));
+    farm.compose(json!({"services": {"init": init, "worker": worker, "etc": etc, "run": run}, "volumes": {"v": null}}));
+    let id = farm.with_images(&["start", "c.yaml", "--until", "5s"]).ok();
+    farm.lockstep(&["exec", &id, "worker", "--", "true"]).exits(0);
+    farm.lockstep(&["resume", &id, "--until", "20s"]).exits(0);
+    let said = ["init", "worker", "etc", "run"].map(|name| farm.lockstep(&["logs", &id, name]).ok());
+    assert_eq!(said, ["", "sound", "sound", "sound"]);
+}

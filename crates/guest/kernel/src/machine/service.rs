@@ -77,9 +77,14 @@ pub(super) fn prepare_start() {
         fs::renew_for_container();
         crate::cgroup::renew_for_container();
         mount_volumes();
-    } else if LACKS_MOUNTS.get() || !is_mounting() && power::boot().service.mounts.iter().any(fs::may_go_stale) {
+    } else if LACKS_MOUNTS.get() || !is_mounting() && may_have_stale_mounts() {
         mount_volumes();
     }
+}
+
+/// A caller's command may have had its working folder made while the service waited.
+fn may_have_stale_mounts() -> bool {
+    vfs::shared::places::exist() || power::boot().service.mounts.iter().any(fs::may_go_stale)
 }
 
 /// The start may come while it waits for a lease.
