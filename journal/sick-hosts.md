@@ -54,3 +54,21 @@ A write with no flush does not see a stalled device. So the probe overwrites one
 
 A stalled host's episodes leave only if another host is open, since a farm of one host gains nothing by dropping them. One that is past its `real_limit` there is a lost attempt and not `incomplete`: the host spent the time.
 With a frozen file system, four episodes of a second took 15 s, where they had not ended after 100.
+
+## One host of twelve
+
+Twelve agents of one place ran 120 episodes of 3 s in real time, on a debug build and a shared machine. The episode fails in one run of 20, by its seed. Each row is one run.
+The disk's faults and the freeze came after 4 s. The slow hosts only pose as slow, by a test hook that repeats the probe's work.
+
+| the first host | the batch took | passed, failed | lost attempts | `hosts` said |
+|---|---|---|---|---|
+| is sound | 34 s | 112, 8 | 0 | `up` |
+| is twice as slow | 35 s | 112, 8 | 0 | `up` |
+| is five times slower | 35 s | 112, 8 | 0 | `closed`, for its speed |
+| lacks `seq` | 35 s | 112, 8 | 1 | `closed`, for `/usr/bin/seq` |
+| has a frozen file system | 37 s | 112, 8 | 1 | `closed`, for its disk |
+| has a full disk | 33 s | 112, 8 | 0 | `closed`, for its disk |
+| is stopped by a signal | 35 s | 112, 8 | 1 | `lost` |
+
+The cost on a healthy farm was not measured against 0ff946fc. By arithmetic a probe takes 0.02% of one core, and up to 5% of one while a host stays a quarter below its best speed.
+A host that is only starved gives right verdicts, is not closed, and still holds up the end of a batch.

@@ -11,8 +11,10 @@ const LACK: &str = "lacks /usr/src/helper, unlike 2 of the 3 hosts";
 fn agent(nodes: &Nodes, name: &str, has_helper: bool) -> Running {
     nodes.shell(&format!("mkdir -m 755 {name}-src; ! {has_helper} || cp /bin/true {name}-src/helper"));
     let script = "mount --bind $1-src /usr/src && \
-                  exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name $1 --data $1 --cores 2";
-    let running = spawn(nodes.other_command("unshare", &["-rm", "sh", "-c", script, BINARY, name]));
+                  exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name $1 --data $1 --cores 2 --listen $2";
+    // With an address of its own it counts as another machine, and so is given trunks to replay.
+    let listen = format!("127.0.0.{}:0", name.as_bytes()[0]);
+    let running = spawn(nodes.other_command("unshare", &["-rm", "sh", "-c", script, BINARY, name, &listen]));
     nodes.await_host(name, "state", "up");
     running
 }
@@ -63,6 +65,27 @@ fn a_trunk_that_lacked_a_program_gives_no_branch_its_verdict() {
     let reports = nodes.collect("forked", 0);
     assert_all_passed_elsewhere(&reports);
     assert!(reports.len() == 12 && nodes.host("a").unwrap()["closed_because"] == LACK);
+}
+
+#[test]
+fn a_branch_that_has_moved_to_a_sound_host_is_still_judged_by_what_its_trunk_lacked() {
+    let nodes = Nodes::new(1);
+    let _farm = farm(&nodes);
+    let waits = "/usr/src/helper || { until [ -e /go ]; do sleep 1; done; exit 1; };";
+    let member = CALLS_HELPER.replace("/usr/src/helper;", waits);
+    nodes.submit(
+        "moved",
+        &format!("fork_at = '1s'\nlimit = '3000d'\nwarp = 'off'\n{member}[[branch]]\nname = 'x'\n"),
+        &[],
+    );
+    let is_branch = |it: &Value| it["source"].is_string() && it["state"] == "running";
+    let branch =
+        eventually("it forks", || nodes.lockstep(&["status", "--json"]).json_lines().into_iter().find(is_branch));
+    nodes.lockstep(&["drain", "a", "--wait"]).ok();
+    nodes.lockstep(&["exec", branch["id"].as_str().unwrap(), "m", "--", "touch", "/go"]);
+    let report = nodes.collect("moved", 0).remove(0);
+    let kept = format!("it began on a host that {LACK}; the outcome there was fail: m exited with 1");
+    assert_eq!(report["retries"], serde_json::json!([kept]));
 }
 
 #[test]

@@ -11,7 +11,7 @@ const PATH_BYTES: usize = 32;
 pub struct Lookups {
     /// Its host did not have them.
     pub absent: Vec<String>,
-    /// Its host has them, and hid them since the run grew from one on a host that did not.
+    /// Its host has them, and hid them since the run or its trunk began on a host that did not.
     pub hidden: Vec<String>,
     /// The hashes of the rest.
     found: Vec<u32>,

@@ -70,7 +70,7 @@ impl Leader {
         rulings.extend(hosts().filter_map(|host| Some((host, farm.evidence.slow.get(host)?.clone()))));
         let closed = hosts().find_map(|host| Some(format!("host {host} {}", farm.health.why_closed(host)?.why)));
         let inherited = lacks.iter().find(|(.., is_hidden)| *is_hidden);
-        let inherited = inherited.map(|(_, why, _)| format!("its trunk ran on a host that {why}"));
+        let inherited = inherited.map(|(_, why, _)| format!("it began on a host that {why}"));
         let spoils_trunk = inherited.is_some() || cluster.is_trunk() && cluster.horizon_ns.is_none();
         match (closed.or(inherited), cluster.origin.clone()) {
             (None, _) => {
