@@ -133,6 +133,7 @@ impl Stops {
                 | StopReason::Failed(_)
                 | StopReason::WentOff { .. }
                 | StopReason::News { .. }
+                | StopReason::HandedOver { .. }
                 | StopReason::Relay { .. },
                 _,
             )
