@@ -17,7 +17,7 @@ impl PartRunner {
         }
         let is_running = !self.books.world.control.paused;
         self.upkeep.set_running(&mut self.books, &mut self.turns, is_running)?;
-        self.books.ask_next_tick();
+        self.books.ask_first_tick();
         loop {
             self.advance(endpoint)?;
         }

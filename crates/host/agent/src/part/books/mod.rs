@@ -149,6 +149,11 @@ impl Books {
         }
     }
 
+    /// A run that was removed as it started has ended before its members booted, and so must its replay.
+    pub fn ask_first_tick(&mut self) {
+        if self.recorder.ends_at_once() { self.stops.book_tick(&mut self.barrier, 0) } else { self.ask_next_tick() }
+    }
+
     /// Part 0 keeps a stop booked for the next thing on the schedule. It books it while time stands still, so it is exact.
     pub fn ask_next_tick(&mut self) {
         let tick_ns = self.world.next_tick_ns().min(self.recorder.next_tick_ns(self.now_ns()));

@@ -234,6 +234,10 @@ impl Recorder {
         kills_ns.copied().filter(|kill_ns| *kill_ns > now_ns).fold(last_ns, u64::min)
     }
 
+    pub fn ends_at_once(&self) -> bool {
+        self.following.as_ref().is_some_and(|replay| replay.recording.clock_ns() == 0)
+    }
+
     pub fn fill_in(&self, record: &mut Record) {
         for (member, recorded) in record.members.iter_mut().zip(&self.members) {
             member.digest = Some(recorded.trail.digest());

@@ -1,6 +1,4 @@
 #!/bin/bash
-# Known issue: An episode that is removed or cancelled at cluster time 0 is called replayable, but its replay differs.
-# Needs luck: the removal must reach the agent before the members boot.
 # Expects: an episode that `rm` ends as it starts replays exactly, or its report says why not. An agent stalls, so that the removal comes first.
 # Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 exec python3 -B - <<'END'
