@@ -119,7 +119,7 @@ fn a_last_check_at_another_time_spoils_no_fix() {
 
 #[test]
 fn a_bug_that_moves_into_the_last_quarter_is_no_last_check() {
-    for from in [151, 165, 180] {
+    for from in [151, 165, 180, 190] {
         let fails = |is_new, _, seconds: &[u64]| {
             if is_new { from..from + 5 } else { 60..65 }.contains(&seconds[0]).then_some("lost")
         };
