@@ -25,6 +25,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [altered-upload-is-never-replaced](altered-upload-is-never-replaced.md) | An altered upload was never replaced by a good one | mended |
 | [api-counts-untried-branches-as-passed](api-counts-untried-branches-as-passed.md) | The API counted untried branches as passed | mended |
 | [api-ignores-unknown-query-and-body](api-ignores-unknown-query-and-body.md) | The API ignored queries and bodies where it took none | mended |
+| [archive-of-two-platforms-from-an-arm-machine-is-refused](archive-of-two-platforms-from-an-arm-machine-is-refused.md) | An archive of two platforms from an ARM machine was refused | mended |
 | [arranged-hosts-retry-the-same-cut-pair](arranged-hosts-retry-the-same-cut-pair.md) | An episode that only one host could lead retried the same cut pair for ever | mended |
 | [assertion-in-a-file-that-another-service-renamed-passes](assertion-in-a-file-that-another-service-renamed-passes.md) | A false assertion passed in a file that another service had renamed | mended |
 | [assertions-are-lost-where-run-is-hidden](assertions-are-lost-where-run-is-hidden.md) | Assertions were lost in another root, or under a mount over `/run` | mended |
@@ -34,7 +35,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | mended |
 | [backup-exits-0-without-an-ended-searchs-findings](backup-exits-0-without-an-ended-searchs-findings.md) | A backup exited with 0 without an ended search's findings | mended |
 | [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
-| [backup-misses-a-searchs-lost-no-verdict-run](backup-misses-a-searchs-lost-no-verdict-run.md) | A backup misses a search's lost `no-verdict` run | open |
+| [backup-misses-a-searchs-lost-no-verdict-run](backup-misses-a-searchs-lost-no-verdict-run.md) | A backup misses a search's lost `no-verdict` run | mended |
 | [backup-of-a-busy-farm-from-afar-never-begins](backup-of-a-busy-farm-from-afar-never-begins.md) | A backup of a busy farm from afar never began | mended |
 | [backup-of-a-store-that-went-back-exits-0](backup-of-a-store-that-went-back-exits-0.md) | A backup of a store that had gone back exited with 0 | mended |
 | [backup-says-nothing-of-damaged-output](backup-says-nothing-of-damaged-output.md) | A backup said nothing of damaged output | mended |
@@ -80,10 +81,11 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [busy-farm-adopts-a-stand-in-for-its-moved-folder](busy-farm-adopts-a-stand-in-for-its-moved-folder.md) | A busy farm adopted a stand-in for its moved folder | mended |
 | [busy-time-in-proc-stat-goes-back-when-a-process-ends](busy-time-in-proc-stat-goes-back-when-a-process-ends.md) | The busy time in `/proc/stat` went back when a process ended | mended |
 | [bystander-that-computes-is-still-killed](bystander-that-computes-is-still-killed.md) | A process that computes is killed for a pool that it never touched | open |
-| [cached-read-from-the-middle-still-makes-a-stall-incomplete](cached-read-from-the-middle-still-makes-a-stall-incomplete.md) | A cached read from the middle still makes a stall `incomplete` | open |
+| [cached-pinned-image-fails-at-a-rate-limit](cached-pinned-image-fails-at-a-rate-limit.md) | A cached, pinned image failed at a rate limit | mended |
+| [cached-read-from-the-middle-still-makes-a-stall-incomplete](cached-read-from-the-middle-still-makes-a-stall-incomplete.md) | A cached read from the middle still makes a stall `incomplete` | mended |
 | [cached-read-of-a-shared-config-makes-a-stall-incomplete](cached-read-of-a-shared-config-makes-a-stall-incomplete.md) | A cached read of a shared file made a stall `incomplete` | mended |
 | [callers-fault-just-after-the-last-exit-spoils-the-pass](callers-fault-just-after-the-last-exit-spoils-the-pass.md) | A caller's fault just after the last exit spoiled the pass | mended |
-| [callers-fork-stands-still-behind-any-branch](callers-fork-stands-still-behind-any-branch.md) | A caller's fork stands still behind any branch | open |
+| [callers-fork-stands-still-behind-any-branch](callers-fork-stands-still-behind-any-branch.md) | A caller's fork stands still behind any branch | mended |
 | [callers-spread-cluster-stops-every-batch](callers-spread-cluster-stops-every-batch.md) | One spread cluster from `start` kept every batch waiting | mended |
 | [cancel-before-late-mount-loses-verdicts](cancel-before-late-mount-loses-verdicts.md) | A cancel before a late mount lost every confirmed verdict of the batch | mended |
 | [cancelled-episode-on-a-lost-host-has-no-verdict](cancelled-episode-on-a-lost-host-has-no-verdict.md) | A cancelled episode whose host was lost got no verdict | mended |
@@ -100,7 +102,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes | mended |
 | [changes-of-leader-use-up-an-episodes-attempts](changes-of-leader-use-up-an-episodes-attempts.md) | Changes of leader used up an episode's attempts | mended |
 | [cheap-trunk-restores-slower-than-it-boots](cheap-trunk-restores-slower-than-it-boots.md) | A cheap trunk is restored more slowly than it boots | mended |
-| [check-after-a-killed-writer-in-a-pipeline-is-incomplete](check-after-a-killed-writer-in-a-pipeline-is-incomplete.md) | A check after a killed writer in a pipeline is `incomplete` | open |
+| [check-after-a-killed-writer-in-a-pipeline-is-incomplete](check-after-a-killed-writer-in-a-pipeline-is-incomplete.md) | A check after a killed writer in a pipeline is `incomplete` | mended |
 | [check-blames-the-service-for-a-name-that-is-not-utf-8](check-blames-the-service-for-a-name-that-is-not-utf-8.md) | `check --json` blamed the service for a name that is not UTF-8 | mended |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [checker-orders-overlapping-calls](checker-orders-overlapping-calls.md) | The record's checker ordered overlapping calls by their start | mended |
@@ -182,6 +184,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cut-download-looks-whole-behind-nginx](cut-download-looks-whole-behind-nginx.md) | A cut download looked whole behind nginx | mended |
 | [cut-link-defeats-real-limit-and-cancel](cut-link-defeats-real-limit-and-cancel.md) | While a link between agents was cut, neither `real_limit` nor `cancel` ended an episode | mended |
 | [cut-off-controller-with-a-local-caller-loses-every-cluster](cut-off-controller-with-a-local-caller-loses-every-cluster.md) | A controller that was cut off, but heard a caller, lost every cluster | mended |
+| [cut-off-leader-in-a-container-loses-every-other-host](cut-off-leader-in-a-container-loses-every-other-host.md) | A cut-off leader in a container loses every other host | mended |
 | [cut-off-leader-is-never-replaced-on-a-distant-store](cut-off-leader-is-never-replaced-on-a-distant-store.md) | A leader that was cut off was never replaced on a distant store | mended |
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | mended |
 | [cut-off-leader-with-a-local-agent-loses-every-other-host](cut-off-leader-with-a-local-agent-loses-every-other-host.md) | A leader that was cut off with an agent of its own lost every other host | mended |
@@ -199,6 +202,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [deposed-leader-sets-a-spare-back](deposed-leader-sets-a-spare-back.md) | A deposed leader could overwrite a search's spare snapshot | mended |
 | [disk-fault-that-hits-only-write-back-did-nothing](disk-fault-that-hits-only-write-back-did-nothing.md) | A write-back was credited to the wrong `disk` fault | mended |
 | [disk-fault-with-two-keys-passes-unmet](disk-fault-with-two-keys-passes-unmet.md) | A disk fault passed with one of its keys unmet | mended |
+| [disk-without-fallocate-hangs-run](disk-without-fallocate-hangs-run.md) | A disk without `fallocate` hung `run` | mended |
 | [dissolved-connection-gives-a-waiter-its-error](dissolved-connection-gives-a-waiter-its-error.md) | A caller who waited on a dissolved connection took its error | mended |
 | [dissolved-connection-leaves-no-error](dissolved-connection-leaves-no-error.md) | `connect(AF_UNSPEC)` on a TCP socket left no error, and kept its port | mended |
 | [dockers-resolver-address-is-refused](dockers-resolver-address-is-refused.md) | Docker's address for its name server was refused | mended |
@@ -206,6 +210,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [doctor-fails-without-tmpdir](doctor-fails-without-tmpdir.md) | `doctor` gave no finding if `TMPDIR` was missing | mended |
 | [doctor-hangs-with-few-open-files](doctor-hangs-with-few-open-files.md) | `doctor` was silent for four minutes with 256 open files | mended |
 | [drain-is-forgotten-after-retention](drain-is-forgotten-after-retention.md) | A drain was forgotten once its host had been off for `--retention` | mended |
+| [drain-misses-a-cluster-that-failed-with-its-other-host](drain-misses-a-cluster-that-failed-with-its-other-host.md) | `drain --wait` missed a cluster that failed with its other host | mended |
 | [drain-wait-exits-0-though-its-clusters-died](drain-wait-exits-0-though-its-clusters-died.md) | `drain --wait` exited with 0 though its clusters had died | mended |
 | [drain-wait-exits-3-when-an-ephemeral-host-leaves](drain-wait-exits-3-when-an-ephemeral-host-leaves.md) | `drain --wait` could exit with 3 when an ephemeral host left | mended |
 | [drain-while-the-log-is-away-is-undone](drain-while-the-log-is-away-is-undone.md) | A drain while the log was away was undone | mended |
@@ -219,10 +224,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | mended |
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
 | [drawn-undoing-ends-a-guests-stop](drawn-undoing-ends-a-guests-stop.md) | The undoing of a drawn stop ended a guest's own | mended |
-| [driver-that-a-term-kills-beside-a-survivor-passes](driver-that-a-term-kills-beside-a-survivor-passes.md) | A driver that a `TERM` kills beside a survivor passes | open |
+| [driver-that-a-term-kills-beside-a-survivor-passes](driver-that-a-term-kills-beside-a-survivor-passes.md) | A driver that a `TERM` kills beside a survivor passes | mended |
 | [driver-that-dies-of-a-term-before-tee-passes](driver-that-dies-of-a-term-before-tee-passes.md) | A driver that died of a fault's `TERM` before `\| tee` passed | mended |
 | [driver-that-dies-of-a-term-under-wait-passes](driver-that-dies-of-a-term-under-wait-passes.md) | Drivers that a `TERM` killed under `wait` passed | mended |
-| [driver-that-exits-0-for-a-faults-hup-passes](driver-that-exits-0-for-a-faults-hup-passes.md) | A driver that exits with 0 for a fault's `HUP` passes | open |
+| [driver-that-exits-0-for-a-faults-hup-passes](driver-that-exits-0-for-a-faults-hup-passes.md) | A driver that exits with 0 for a fault's `HUP` passes | mended |
 | [driver-that-exits-0-for-a-faults-term-passes](driver-that-exits-0-for-a-faults-term-passes.md) | A driver that exited with 0 for a fault's `TERM` passed | mended |
 | [drivers-exec-cuts-output-and-exits-with-0](drivers-exec-cuts-output-and-exits-with-0.md) | A driver's `exec` cut its output and exited with 0 | mended |
 | [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
@@ -304,7 +309,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
 | [false-assertion-through-a-fifo-passes](false-assertion-through-a-fifo-passes.md) | A false assertion passed if `sdk.jsonl` was a FIFO, a device or a link to `/dev/stdout` | mended |
 | [false-assertion-through-a-symlink-passes](false-assertion-through-a-symlink-passes.md) | A false assertion passes if `sdk.jsonl` is a link to another name | mended |
-| [far-link-that-a-job-turns-is-mounted-old](far-link-that-a-job-turns-is-mounted-old.md) | A far link that a job turns is mounted as it was | open |
+| [far-link-that-a-job-turns-is-mounted-old](far-link-that-a-job-turns-is-mounted-old.md) | A far link that a job turns is mounted as it was | mended |
 | [farewell-line-splits-one-cause](farewell-line-splits-one-cause.md) | A farewell that only sometimes came split one cause | mended |
 | [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
@@ -317,7 +322,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fault-lines-from-go-are-not-joined](fault-lines-from-go-are-not-joined.md) | Fault lines that Go's `bufio` cut were not joined | mended |
 | [fault-on-a-member-that-is-off-passes](fault-on-a-member-that-is-off-passes.md) | A partition, link or throttle of a member that is off counts as having acted | mended |
 | [fault-refuses-a-process-name-with-a-space](fault-refuses-a-process-name-with-a-space.md) | `fault` refused a process whose name has a space | mended |
-| [fault-that-acts-in-a-copy-fails-its-source](fault-that-acts-in-a-copy-fails-its-source.md) | A fault that acts in a copy fails its source's test | open |
+| [fault-that-acts-in-a-copy-fails-its-source](fault-that-acts-in-a-copy-fails-its-source.md) | A fault that acts in a copy fails its source's test | mended |
 | [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
@@ -336,7 +341,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [folded-mappings-spoil-replay](folded-mappings-spoil-replay.md) | A loop among folded mappings did not replay | mended |
 | [folder-has-two-identities-after-undone-rename](folder-has-two-identities-after-undone-rename.md) | A folder had two identities after a power loss undid its rename | mended |
 | [folder-of-a-batchs-name-hides-its-failures](folder-of-a-batchs-name-hides-its-failures.md) | A folder of a batch's name hid the batch's failures | mended |
-| [follow-gives-up-on-a-spared-host](follow-gives-up-on-a-spared-host.md) | `logs --follow` gives up on a spared host | open |
+| [follow-gives-up-on-a-spared-host](follow-gives-up-on-a-spared-host.md) | `logs --follow` gives up on a spared host | mended |
 | [follow-stalls-the-episode](follow-stalls-the-episode.md) | `follow` of 10,000 files, or over looping links, stalled the episode | mended |
 | [follow-until-drops-lines-of-spread-cluster](follow-until-drops-lines-of-spread-cluster.md) | `logs --follow --until` dropped lines of a spread cluster | mended |
 | [followed-log-ends-when-the-leader-dies](followed-log-ends-when-the-leader-dies.md) | `logs --follow` ended when the leader died | mended |
@@ -387,6 +392,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-object-disk-is-never-freed](full-object-disk-is-never-freed.md) | A full object store was never freed | mended |
 | [full-object-disk-stops-every-controller](full-object-disk-stops-every-controller.md) | On etcd, a full object store kept every controller from leading | mended |
 | [full-old-etcd-denies-confirmed-batches](full-old-etcd-denies-confirmed-batches.md) | An etcd that was both full and old denied confirmed batches | mended |
+| [full-recording-bars-a-replay-of-its-start](full-recording-bars-a-replay-of-its-start.md) | A full recording barred a replay of its start | mended |
 | [full-store-hangs-collect-of-a-running-batch](full-store-hangs-collect-of-a-running-batch.md) | On a full etcd, `collect` of a running batch saved nothing and never ended | mended |
 | [full-tcp-pool-stalls-a-corked-sender](full-tcp-pool-stalls-a-corked-sender.md) | A full TCP pool stalled a corked sender | mended |
 | [full-tcp-pool-times-out-live-connections](full-tcp-pool-times-out-live-connections.md) | A full TCP pool timed out live connections | mended |
@@ -418,6 +424,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [harmless-threads-traceback-makes-another-cause](harmless-threads-traceback-makes-another-cause.md) | A harmless thread's traceback makes another cause | open |
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
 | [help-for-common-slips-misleads](help-for-common-slips-misleads.md) | The help for slips in an episode file named Rust types, or pointed the wrong way | mended |
+| [history-in-which-nothing-worked-passes](history-in-which-nothing-worked-passes.md) | A history in which nothing worked passed | mended |
 | [history-misjudges-enum-keys-async-calls-and-large-floats](history-misjudges-enum-keys-async-calls-and-large-floats.md) | `History` recorded something else than the driver did | mended |
 | [history-that-is-handed-to-a-worker-loses-its-operations](history-that-is-handed-to-a-worker-loses-its-operations.md) | A history that was handed to a worker lost its operations | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
@@ -432,6 +439,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (narrowed) | open |
 | [host-that-drops-a-quiet-link-is-fenced-early](host-that-drops-a-quiet-link-is-fenced-early.md) | A host that left a quiet link was fenced early | mended |
 | [host-that-is-short-of-disk-cannot-be-drained](host-that-is-short-of-disk-cannot-be-drained.md) | A host that was short of disk could not be drained | mended |
+| [host-that-lacks-a-helper-fails-most-of-the-queue](host-that-lacks-a-helper-fails-most-of-the-queue.md) | A host that lacked a program failed most of the queue | mended |
+| [host-with-a-stalled-disk-holds-its-episode-for-ever](host-with-a-stalled-disk-holds-its-episode-for-ever.md) | A host with a stalled disk held its episode for ever | mended |
 | [host-with-a-stranded-cluster-looks-empty](host-with-a-stranded-cluster-looks-empty.md) | `hosts` left out a cluster whose episode could not be read | mended |
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
 | [idle-connections-to-etcd-stay-for-minutes](idle-connections-to-etcd-stay-for-minutes.md) | Idle connections to etcd stayed for minutes | mended |
@@ -456,9 +465,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
 | [interrupted-collect-mixes-runs-results](interrupted-collect-mixes-runs-results.md) | An interrupted `collect` mixed two runs' results | mended |
 | [interrupted-fork-keeps-its-copies](interrupted-fork-keeps-its-copies.md) | A caller that hung up while the store stalled left its clusters behind | mended |
+| [ipv6-forwarding-of-all-misses-default](ipv6-forwarding-of-all-misses-default.md) | IPv6's forwarding of all links missed the default | mended |
 | [java-cannot-read-the-input-of-exec](java-cannot-read-the-input-of-exec.md) | Java could not read the input of `exec` | mended |
 | [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | mended |
-| [job-that-leaves-a-helper-is-no-job](job-that-leaves-a-helper-is-no-job.md) | A job that leaves a helper running is no job | open |
+| [job-that-leaves-a-helper-is-no-job](job-that-leaves-a-helper-is-no-job.md) | A job that leaves a helper running is no job | mended |
 | [jobs-limit-is-passed](jobs-limit-is-passed.md) | Searches and sweeps ran more clusters than `--jobs` | mended |
 | [joined-agent-gives-up-in-a-shortage-of-ups-disk](joined-agent-gives-up-in-a-shortage-of-ups-disk.md) | An agent that had joined `up` gave up in a shortage of its disk | mended |
 | [json-flag-gives-text-for-bad-arguments](json-flag-gives-text-for-bad-arguments.md) | With `--json`, a bad argument's error was plain text | mended |
@@ -478,7 +488,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [kernels-rewrite-of-hosts-meets-a-disk-fault](kernels-rewrite-of-hosts-meets-a-disk-fault.md) | The kernel's own rewrite of `/etc/hosts` counted as meeting a fault | mended |
 | [kill-before-start-panics-kernel](kill-before-start-panics-kernel.md) | Killing a member before its `start` panicked its kernel at the end | mended |
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
-| [killed-drivers-in-shell-functions-pass-under-wait](killed-drivers-in-shell-functions-pass-under-wait.md) | Killed drivers in shell functions pass under `wait` | open |
+| [killed-drivers-in-shell-functions-pass-under-wait](killed-drivers-in-shell-functions-pass-under-wait.md) | Killed drivers in shell functions pass under `wait` | mended |
 | [killed-fallocate-leaves-its-cgroup-over-the-limit](killed-fallocate-leaves-its-cgroup-over-the-limit.md) | A killed `fallocate` left its cgroup over the limit | mended |
 | [killed-group-of-hold-leaves-a-daemon](killed-group-of-hold-leaves-a-daemon.md) | SIGKILL of `hold`'s whole group left a daemon | mended |
 | [killed-hold-leaves-its-command-running](killed-hold-leaves-its-command-running.md) | SIGKILL or SIGQUIT of `hold` left its command running | mended |
@@ -531,7 +541,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [leader-change-kills-a-fork-of-a-moved-cluster](leader-change-kills-a-fork-of-a-moved-cluster.md) | A change of leader killed a fork of a moved cluster | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
-| [leader-that-begins-in-a-cut-is-never-replaced](leader-that-begins-in-a-cut-is-never-replaced.md) | A leader that begins in a cut is never replaced | open |
+| [leader-that-begins-in-a-cut-is-never-replaced](leader-that-begins-in-a-cut-is-never-replaced.md) | A leader that begins in a cut is never replaced | mended |
 | [leader-whose-own-disk-stalls-keeps-its-agents](leader-whose-own-disk-stalls-keeps-its-agents.md) | A leader whose own disk stalled kept its agents | mended |
 | [lease-stops-in-a-suspend](lease-stops-in-a-suspend.md) | The leader's lease stood still in a suspend | mended |
 | [lent-file-has-two-links-and-another-device](lent-file-has-two-links-and-another-device.md) | A lent file had two links and another device | mended |
@@ -543,6 +553,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [link-that-a-job-turns-is-mounted-old](link-that-a-job-turns-is-mounted-old.md) | A link that a job turned was mounted as it was | mended |
 | [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differed from its file | mended |
 | [links-alias-leads-to-another-services-target](links-alias-leads-to-another-services-target.md) | A link's alias led to another service's target | mended |
+| [links-have-no-statistics-so-node-exporter-panics](links-have-no-statistics-so-node-exporter-panics.md) | Links had no statistics, so node_exporter panicked | mended |
 | [list-over-several-lines-is-refused](list-over-several-lines-is-refused.md) | A list over several lines was refused as not YAML | mended |
 | [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
 | [lock-taken-before-a-file-has-its-name-has-two-winners](lock-taken-before-a-file-has-its-name-has-two-winners.md) | A lock that was taken before a file had its name had two winners | mended |
@@ -595,7 +606,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
 | [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
 | [middle-exception-of-a-chain-is-dropped](middle-exception-of-a-chain-is-dropped.md) | The middle exception of a chain was dropped | mended |
-| [missing-folder-beneath-a-turned-link-is-mounted-in-two-places](missing-folder-beneath-a-turned-link-is-mounted-in-two-places.md) | A missing folder beneath a turned link is mounted in two places | open |
+| [missing-folder-beneath-a-turned-link-is-mounted-in-two-places](missing-folder-beneath-a-turned-link-is-mounted-in-two-places.md) | A missing folder beneath a turned link is mounted in two places | mended |
 | [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | mended |
@@ -617,6 +628,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [muted-exit-of-a-service-mutes-its-test-commands](muted-exit-of-a-service-mutes-its-test-commands.md) | A mute of a service's exit muted its test commands | mended |
 | [nappers-in-a-control-group-take-seconds](nappers-in-a-control-group-take-seconds.md) | In a control group, many nappers took seconds | mended |
 | [napping-threads-ignore-niceness](napping-threads-ignore-niceness.md) | Threads that napped took the CPU whatever their niceness or weight | mended |
+| [network-policy-is-taken-and-ignored](network-policy-is-taken-and-ignored.md) | A NetworkPolicy was taken and ignored | mended |
 | [new-batches-starve-an-old-one](new-batches-starve-an-old-one.md) | A stream of new batches starved an old one | mended |
 | [new-farm-flag-stops-a-farm-whose-clock-is-behind](new-farm-flag-stops-a-farm-whose-clock-is-behind.md) | `--new-farm` stopped an existing farm whose clock was behind | mended |
 | [new-leader-forgets-the-only-fit-host](new-leader-forgets-the-only-fit-host.md) | A new leader forgot the only host that could run an episode | mended |
@@ -638,10 +650,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-store-that-took-work-after-a-move-serves-on](old-store-that-took-work-after-a-move-serves-on.md) | A moved farm's old store serves on once it has taken work | mended |
 | [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
 | [on-failure-count-outlasts-a-boot](on-failure-count-outlasts-a-boot.md) | The count of `on-failure:N` outlasted a boot | mended |
-| [once-restored-farm-fails-a-move-at-a-change-of-leader](once-restored-farm-fails-a-move-at-a-change-of-leader.md) | A farm that was once restored fails a move at a change of leader | open |
-| [once-restored-farm-loses-a-hold-at-a-change-of-leader](once-restored-farm-loses-a-hold-at-a-change-of-leader.md) | A farm that was once restored loses a hold at a change of leader | open |
+| [once-restored-farm-fails-a-move-at-a-change-of-leader](once-restored-farm-fails-a-move-at-a-change-of-leader.md) | A farm that was once restored fails a move at a change of leader | mended |
+| [once-restored-farm-loses-a-hold-at-a-change-of-leader](once-restored-farm-loses-a-hold-at-a-change-of-leader.md) | A farm that was once restored loses a hold at a change of leader | mended |
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
-| [one-error-long-after-an-outage-is-a-crash-loop](one-error-long-after-an-outage-is-a-crash-loop.md) | One error long after an outage is a crash loop | open |
+| [one-error-long-after-an-outage-is-a-crash-loop](one-error-long-after-an-outage-is-a-crash-loop.md) | One error long after an outage is a crash loop | mended |
 | [one-event-wakes-every-idle-worker](one-event-wakes-every-idle-worker.md) | Each event woke every idle worker, and all of that was charged | mended |
 | [one-flipped-bit-in-the-snapshot-loses-the-farm](one-flipped-bit-in-the-snapshot-loses-the-farm.md) | One flipped bit in the snapshot lost the farm | mended |
 | [one-hang-is-fifty-findings](one-hang-is-fifty-findings.md) | One hang was fifty findings | mended |
@@ -662,7 +674,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [operators-open-requests-stop-every-teams-runs](operators-open-requests-stop-every-teams-runs.md) | The operator's open requests stopped every team's runs | mended |
 | [optional-breaks-a-quoted-process-or-path](optional-breaks-a-quoted-process-or-path.md) | `optional` broke a quoted process or path | mended |
 | [orders-say-that-a-starting-cluster-has-ended](orders-say-that-a-starting-cluster-has-ended.md) | Orders said that a starting cluster had ended | mended |
-| [other-assert-of-an-edited-driver-is-not-new](other-assert-of-an-edited-driver-is-not-new.md) | Another bare assertion of an edited program is not new | open |
+| [other-assert-of-an-edited-driver-is-not-new](other-assert-of-an-edited-driver-is-not-new.md) | Another bare assertion of an edited program is not new | mended |
 | [other-assert-of-an-unchanged-driver-is-not-new](other-assert-of-an-unchanged-driver-is-not-new.md) | Another bare assertion of one file was not new | mended |
 | [other-group-starves-a-nicer-thread](other-group-starves-a-nicer-thread.md) | Another group's waiting thread starved a nicer thread | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
@@ -681,9 +693,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [own-check-after-a-scripts-wait-is-incomplete](own-check-after-a-scripts-wait-is-incomplete.md) | A driver's own check after a script's `wait` was `incomplete` | mended |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | narrowed |
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | mended |
-| [own-exit-soon-after-a-term-is-excused](own-exit-soon-after-a-term-is-excused.md) | A command's own exit soon after a `TERM` is excused | open |
+| [own-exit-soon-after-a-term-is-excused](own-exit-soon-after-a-term-is-excused.md) | A command's own exit soon after a `TERM` is excused | mended |
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
-| [owners-leases-stand-still-on-a-healthy-local-agent](owners-leases-stand-still-on-a-healthy-local-agent.md) | Owners' leases stand still on a healthy local agent | open |
+| [owners-leases-stand-still-on-a-healthy-local-agent](owners-leases-stand-still-on-a-healthy-local-agent.md) | Owners' leases stand still on a healthy local agent | mended |
 | [package-upgrade-leaves-controllers-down](package-upgrade-leaves-controllers-down.md) | Upgrading the package left the other controllers down | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [page-search-misses-text-in-a-long-line](page-search-misses-text-in-a-long-line.md) | The page's search missed text in a long line | mended |
@@ -745,12 +757,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
 | [pytest-fails-a-test-that-ends-before-a-planned-fault-acts](pytest-fails-a-test-that-ends-before-a-planned-fault-acts.md) | pytest failed a test that ended before its file's fault had acted | mended |
 | [pytest-fails-sound-tests-for-their-copies](pytest-fails-sound-tests-for-their-copies.md) | pytest failed sound tests for their copies | mended |
-| [pytest-gives-up-on-a-slow-client-that-has-recovered](pytest-gives-up-on-a-slow-client-that-has-recovered.md) | pytest gives up on a slow client that has recovered | open |
+| [pytest-gives-up-on-a-slow-client-that-has-recovered](pytest-gives-up-on-a-slow-client-that-has-recovered.md) | pytest gives up on a slow client that has recovered | mended |
 | [pytest-is-silent-about-an-incomplete-fork](pytest-is-silent-about-an-incomplete-fork.md) | pytest was silent about a fork that ended as `incomplete` | mended |
 | [pytest-marks-with-unlike-vars-share-a-boot](pytest-marks-with-unlike-vars-share-a-boot.md) | pytest marks whose variables were `1`, `1.0` and `True` shared a boot | mended |
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
 | [pytest-misses-a-farm-from-getfixturevalue](pytest-misses-a-farm-from-getfixturevalue.md) | pytest misses a farm from `getfixturevalue` | mended |
-| [pytest-misses-a-forked-workers-cluster-with-no-block](pytest-misses-a-forked-workers-cluster-with-no-block.md) | pytest misses a forked worker's cluster that has no block | open |
+| [pytest-misses-a-forked-workers-cluster-with-no-block](pytest-misses-a-forked-workers-cluster-with-no-block.md) | pytest misses a forked worker's cluster that has no block | mended |
 | [pytest-passes-a-broken-assertion-in-a-copy](pytest-passes-a-broken-assertion-in-a-copy.md) | pytest passed a broken assertion in a copy | mended |
 | [pytest-passes-a-crash-loop-beside-any-fault](pytest-passes-a-crash-loop-beside-any-fault.md) | pytest passed a crash loop beside any fault | mended |
 | [pytest-passes-if-a-block-ends-in-an-expected-error](pytest-passes-if-a-block-ends-in-an-expected-error.md) | pytest passed if a block ended in an expected error | mended |
@@ -760,7 +772,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-passes-over-an-unfinished-assertion](pytest-passes-over-an-unfinished-assertion.md) | A pytest test passed over an unfinished assertion | mended |
 | [pytest-pauses-a-cluster-under-a-fixtures-forward](pytest-pauses-a-cluster-under-a-fixtures-forward.md) | pytest paused a cluster under a fixture's `forward` | mended |
 | [pytest-runs-a-sound-test-into-the-default-duration](pytest-runs-a-sound-test-into-the-default-duration.md) | pytest ran a sound test into the default duration, and failed it | mended |
-| [pytest-runs-into-later-planned-faults](pytest-runs-into-later-planned-faults.md) | A pytest test runs into later planned faults | open |
+| [pytest-runs-into-later-planned-faults](pytest-runs-into-later-planned-faults.md) | A pytest test runs into later planned faults | mended |
 | [pytest-runs-other-files-for-a-linked-episode](pytest-runs-other-files-for-a-linked-episode.md) | pytest ran other files for a linked episode | mended |
 | [pytest-skip-or-xfail-hides-a-crash](pytest-skip-or-xfail-hides-a-crash.md) | A skip or an `xfail` hid a crash | mended |
 | [pytest-still-passes-some-broken-assertions](pytest-still-passes-some-broken-assertions.md) | pytest passed a child's copy, and an assertion that broke again | mended |
@@ -781,7 +793,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-gives-compose-an-old-environment](python-gives-compose-an-old-environment.md) | Python gave Compose an old environment | mended |
 | [python-hangs-for-ever-after-a-network-cut](python-hangs-for-ever-after-a-network-cut.md) | Python's `wait` never returned after a cut of the client's network | mended |
 | [python-hold-is-never-renewed](python-hold-is-never-renewed.md) | Python never renewed a hold | mended |
-| [python-hold-says-lost-when-the-leader-restarts](python-hold-says-lost-when-the-leader-restarts.md) | Python's `hold()` says that it was lost when the leader restarts | open |
+| [python-hold-says-lost-when-the-leader-restarts](python-hold-says-lost-when-the-leader-restarts.md) | Python's `hold()` says that it was lost when the leader restarts | mended |
 | [python-hundred-waits-lose-every-cluster](python-hundred-waits-lose-every-cluster.md) | A hundred waiting Python threads lost every cluster | mended |
 | [python-overlapping-blocks-stop-each-other](python-overlapping-blocks-stop-each-other.md) | The end of one Python block paused the cluster under another | mended |
 | [python-pause-in-a-block-is-undone-after-an-error](python-pause-in-a-block-is-undone-after-an-error.md) | A `pause()` in a Python block was undone after an earlier error | mended |
@@ -799,7 +811,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [python-wait-never-resumes-after-a-cut](python-wait-never-resumes-after-a-cut.md) | Python's `wait()` never resumed a cluster after a cut | mended |
 | [python-workers-get-each-others-verdicts](python-workers-get-each-others-verdicts.md) | Forked Python workers got each other's verdicts | mended |
 | [queued-sweep-of-the-last-release-owes-more-after-the-upgrade](queued-sweep-of-the-last-release-owes-more-after-the-upgrade.md) | A sweep that the last release had queued owed more after the upgrade | mended |
-| [quiet-spell-leaves-a-clock-stepped](quiet-spell-leaves-a-clock-stepped.md) | A quiet spell leaves a clock stepped | open |
+| [quiet-spell-leaves-a-clock-stepped](quiet-spell-leaves-a-clock-stepped.md) | A quiet spell leaves a clock stepped | mended |
 | [race-window-with-no-counted-call-shows-less](race-window-with-no-counted-call-shows-less.md) | In a large program, a race window with no counted call may show less often | mended |
 | [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | mended |
 | [raised-weight-keeps-its-old-debt](raised-weight-keeps-its-old-debt.md) | A group or thread whose weight was raised kept the debt from its old weight | mended |
@@ -856,7 +868,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-of-a-busy-loop-often-differs](replay-of-a-busy-loop-often-differs.md) | About one replay in ten of a plain C loop gave up before its place | mended |
 | [replay-of-a-loop-that-writes-much-is-nine-times-slower](replay-of-a-loop-that-writes-much-is-nine-times-slower.md) | A loop that wrote over 32 MiB replayed nine times slower | mended |
 | [replay-of-a-passing-sweep-exits-1](replay-of-a-passing-sweep-exits-1.md) | The replay of a sweep that passed exited with 1 | mended |
-| [replay-of-an-episode-removed-as-it-starts-differs](replay-of-an-episode-removed-as-it-starts-differs.md) | The replay of an episode that was removed as it started differs | open |
+| [replay-of-an-episode-removed-as-it-starts-differs](replay-of-an-episode-removed-as-it-starts-differs.md) | The replay of an episode that was removed as it started differs | mended |
 | [replay-of-another-version-waits-for-a-drained-host](replay-of-another-version-waits-for-a-drained-host.md) | A replay of another version waited for a drained host | mended |
 | [replay-of-code-across-a-page-end-takes-minutes](replay-of-code-across-a-page-end-takes-minutes.md) | A replay of code across a page's end took minutes | mended |
 | [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | mended |
@@ -882,7 +894,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-brings-back-a-spent-drain-deadline-and-fails-a-cluster](restore-brings-back-a-spent-drain-deadline-and-fails-a-cluster.md) | A restore brought back a drain's spent deadline, and failed a cluster | mended |
 | [restore-brings-back-a-token-revoked-as-it-began](restore-brings-back-a-token-revoked-as-it-began.md) | A restore brought back a token that was revoked as it began | mended |
 | [restore-destroys-a-cluster-that-has-moved](restore-destroys-a-cluster-that-has-moved.md) | A restore destroyed a cluster that had moved | mended |
-| [restore-during-a-move-back-hangs-an-episode-for-ever](restore-during-a-move-back-hangs-an-episode-for-ever.md) | A restore during a move back hangs an episode for ever | open |
+| [restore-during-a-move-back-hangs-an-episode-for-ever](restore-during-a-move-back-hangs-an-episode-for-ever.md) | A restore during a move back hangs an episode for ever | mended |
 | [restore-gives-queued-branches-a-cancelled-trunks-verdict](restore-gives-queued-branches-a-cancelled-trunks-verdict.md) | A restore gave queued branches a cancelled trunk's verdict | mended |
 | [restore-into-a-folder-sets-back-the-live-farm](restore-into-a-folder-sets-back-the-live-farm.md) | A restore into a folder set back the live farm | mended |
 | [restore-into-a-lost-store-kills-a-cluster-that-has-moved](restore-into-a-lost-store-kills-a-cluster-that-has-moved.md) | A restore of a lost store killed a cluster that had moved | mended |
@@ -891,7 +903,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-keeps-a-verdict-without-its-output](restore-keeps-a-verdict-without-its-output.md) | A restore kept a verdict without its output | mended |
 | [restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass](restore-keeps-old-places-of-a-spread-cluster-and-fails-its-pass.md) | A restore kept the old places of a spread cluster | mended |
 | [restore-mends-only-some-of-several-swapped-clusters](restore-mends-only-some-of-several-swapped-clusters.md) | A restore mended only some of several swapped clusters | mended |
-| [restore-of-a-backup-taken-in-a-drain-rolls-a-cluster-back](restore-of-a-backup-taken-in-a-drain-rolls-a-cluster-back.md) | A restore of a backup that was taken in a drain rolls a cluster back | open |
+| [restore-of-a-backup-taken-in-a-drain-rolls-a-cluster-back](restore-of-a-backup-taken-in-a-drain-rolls-a-cluster-back.md) | A restore of a backup that was taken in a drain rolls a cluster back | mended |
 | [restore-of-a-copy-from-mid-restore-exits-0-and-is-refused](restore-of-a-copy-from-mid-restore-exits-0-and-is-refused.md) | A restore of a copy from within another exited with 0, and was refused | mended |
 | [restore-of-a-lost-store-rolls-a-moved-cluster-back](restore-of-a-lost-store-rolls-a-moved-cluster-back.md) | A restore of a lost store rolls a moved cluster back | mended |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
@@ -902,15 +914,15 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-that-is-run-again-drops-every-token](restore-that-is-run-again-drops-every-token.md) | A restore that was run again dropped every token | mended |
 | [restore-turns-a-cancelled-search-into-a-clean-one](restore-turns-a-cancelled-search-into-a-clean-one.md) | A restore turned a cancelled search into a clean one | mended |
 | [restore-undoes-a-drain](restore-undoes-a-drain.md) | A restore undid a drain | mended |
-| [restore-wakes-an-old-copy-while-its-new-host-is-away](restore-wakes-an-old-copy-while-its-new-host-is-away.md) | A restore wakes an old copy while its new host is away | open |
+| [restore-wakes-an-old-copy-while-its-new-host-is-away](restore-wakes-an-old-copy-while-its-new-host-is-away.md) | A restore wakes an old copy while its new host is away | mended |
 | [restore-with-a-late-mount-runs-episodes-again](restore-with-a-late-mount-runs-episodes-again.md) | A restore with a late mount ran episodes again that had verdicts | mended |
 | [restore-with-no-room-stops-the-farm-for-good](restore-with-no-room-stops-the-farm-for-good.md) | A restore with no room stopped the farm for good | mended |
 | [restored-mark-hides-an-old-store](restored-mark-hides-an-old-store.md) | Copying a backup over the objects hid that the store was old | mended |
 | [restored-results-are-deleted-at-once](restored-results-are-deleted-at-once.md) | Restored results were deleted at once | mended |
 | [restored-up-refuses-every-teams-token](restored-up-refuses-every-teams-token.md) | A restored `up` refused every team's token | mended |
-| [restoring-an-older-backup-first-undoes-a-drain](restoring-an-older-backup-first-undoes-a-drain.md) | Restoring an older backup first undoes a drain | open |
+| [restoring-an-older-backup-first-undoes-a-drain](restoring-an-older-backup-first-undoes-a-drain.md) | Restoring an older backup first undoes a drain | mended |
 | [results-hold-edited-image](results-hold-edited-image.md) | An image that was edited in mid-run was saved as edited | mended |
-| [results-of-another-owner-change-a-compose-batch](results-of-another-owner-change-a-compose-batch.md) | Results of another owner change a Compose batch | open |
+| [results-of-another-owner-change-a-compose-batch](results-of-another-owner-change-a-compose-batch.md) | Results of another owner change a Compose batch | mended |
 | [results-on-a-mount-are-silently-lost](results-on-a-mount-are-silently-lost.md) | `results` under a mount were left out with no notice | mended |
 | [results-with-odd-names-overwrite-each-other](results-with-odd-names-overwrite-each-other.md) | Results whose names are not UTF-8 overwrote each other | mended |
 | [resume-exits-0-without-resuming](resume-exits-0-without-resuming.md) | `resume` exited with 0 and left its cluster paused | mended |
@@ -920,7 +932,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retention-forgets-the-host-that-a-batch-waits-for](retention-forgets-the-host-that-a-batch-waits-for.md) | Retention forgot the host that a batch waited for | mended |
 | [retry-aims-only-the-mildest-branch](retry-aims-only-the-mildest-branch.md) | `retry` aimed only the mildest branch | mended |
 | [retry-and-why-give-up-on-a-member-that-starts-late](retry-and-why-give-up-on-a-member-that-starts-late.md) | `retry` and `why` gave up on a member that starts late | mended |
-| [retry-before-the-fork-skips-the-sweep](retry-before-the-fork-skips-the-sweep.md) | `retry` of a failure before the fork skips the sweep | open |
+| [retry-before-the-fork-skips-the-sweep](retry-before-the-fork-skips-the-sweep.md) | `retry` of a failure before the fork skips the sweep | mended |
 | [retry-calls-a-shifted-draw-a-fix](retry-calls-a-shifted-draw-a-fix.md) | `retry` called a program fixed that only drew its numbers in another order | mended |
 | [retry-counts-untried-runs-as-passed](retry-counts-untried-runs-as-passed.md) | `retry` counted untried runs as passed | mended |
 | [retry-drops-the-relaunch-after-a-signal](retry-drops-the-relaunch-after-a-signal.md) | `retry` dropped the `relaunch` after a signal | mended |
@@ -930,20 +942,20 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
 | [retry-heals-what-a-search-never-does](retry-heals-what-a-search-never-does.md) | `retry` healed what a search never does | mended |
 | [retry-ignores-a-new-failure-of-the-retried-branch](retry-ignores-a-new-failure-of-the-retried-branch.md) | `retry` ignored a new failure of the retried branch | mended |
-| [retry-ignores-a-new-failure-that-only-the-branch-brings](retry-ignores-a-new-failure-that-only-the-branch-brings.md) | `retry` ignores a new failure that only the branch's faults bring | open |
+| [retry-ignores-a-new-failure-that-only-the-branch-brings](retry-ignores-a-new-failure-that-only-the-branch-brings.md) | `retry` ignores a new failure that only the branch's faults bring | mended |
 | [retry-judges-runs-with-half-the-faults](retry-judges-runs-with-half-the-faults.md) | `retry` counted the failure of a run that had only the first faults | mended |
 | [retry-makes-one-power-loss-a-rolling-restart](retry-makes-one-power-loss-a-rolling-restart.md) | `retry` made one power loss a rolling restart | mended |
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
-| [retry-never-undoes-a-trunks-later-fault](retry-never-undoes-a-trunks-later-fault.md) | `retry` never undoes a trunk's later fault | open |
+| [retry-never-undoes-a-trunks-later-fault](retry-never-undoes-a-trunks-later-fault.md) | `retry` never undoes a trunk's later fault | mended |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
 | [retry-of-a-drawn-fault-skips-the-files-later-ones](retry-of-a-drawn-fault-skips-the-files-later-ones.md) | `retry` of a drawn fault skipped the file's later ones | mended |
-| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never heals | open |
+| [retry-of-a-failure-before-the-fork-never-heals](retry-of-a-failure-before-the-fork-never-heals.md) | `retry` of a failure before the fork never heals | mended |
 | [retry-of-a-muted-finding-checks-another-test](retry-of-a-muted-finding-checks-another-test.md) | `retry` of a muted finding checked another test | mended |
-| [retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict](retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict.md) | A retry of an earlier release's failure with an idle disk fault has no verdict | open |
+| [retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict](retry-of-an-earlier-failure-with-an-idle-disk-fault-has-no-verdict.md) | A retry of an earlier release's failure with an idle disk fault has no verdict | mended |
 | [retry-of-compose-puts-faults-into-the-setup](retry-of-compose-puts-faults-into-the-setup.md) | `retry` of a Compose file put its faults at the wrong times | mended |
 | [retry-out-of-time-blames-the-old-programs](retry-out-of-time-blames-the-old-programs.md) | A retry that ran out of time blamed the old programs | mended |
-| [retry-out-of-time-still-blames-the-old-programs](retry-out-of-time-still-blames-the-old-programs.md) | A retry that runs out of time still blames the old programs | open |
+| [retry-out-of-time-still-blames-the-old-programs](retry-out-of-time-still-blames-the-old-programs.md) | A retry that runs out of time still blames the old programs | mended |
 | [retry-runs-a-trunks-faults-without-their-branch](retry-runs-a-trunks-faults-without-their-branch.md) | `retry` ran a trunk's faults without their branch | mended |
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | open |
 | [retry-says-fixed-of-a-program-that-only-logs-more](retry-says-fixed-of-a-program-that-only-logs-more.md) | `retry` called a program fixed that only logged more | mended |
@@ -954,8 +966,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-of-runs-that-the-ledger-would-not-pass](retry-says-fixed-of-runs-that-the-ledger-would-not-pass.md) | `retry` says `fixed` of runs that the ledger would not pass | mended |
 | [retry-says-fixed-though-a-later-written-fault-still-fails](retry-says-fixed-though-a-later-written-fault-still-fails.md) | `retry` said `fixed` though a later fault of the file still failed | mended |
 | [retry-says-fixed-though-most-runs-fail-in-a-known-way-first](retry-says-fixed-though-most-runs-fail-in-a-known-way-first.md) | `retry` said `fixed` though most runs failed in a known way first | mended |
-| [retry-says-fixed-when-shrink-dropped-the-drawn-faults](retry-says-fixed-when-shrink-dropped-the-drawn-faults.md) | `retry` says `fixed` when `shrink` has dropped the drawn faults | open |
+| [retry-says-fixed-when-shrink-dropped-the-drawn-faults](retry-says-fixed-when-shrink-dropped-the-drawn-faults.md) | `retry` says `fixed` when `shrink` has dropped the drawn faults | mended |
 | [retry-says-fixed-when-shrink-dropped-the-written-fault](retry-says-fixed-when-shrink-dropped-the-written-fault.md) | `retry` said `fixed` when `shrink` had dropped the file's own fault | mended |
+| [retry-shifts-a-fault-before-its-sweeps-gap](retry-shifts-a-fault-before-its-sweeps-gap.md) | `retry` shifted a fault before its sweep's `gap` | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-tries-only-the-first-branches](retry-tries-only-the-first-branches.md) | `retry` tried only the first branches | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
@@ -972,6 +985,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [rm-of-a-trunk-ends-its-queued-branches](rm-of-a-trunk-ends-its-queued-branches.md) | `rm` of a paused trunk ended its queued branches | mended |
 | [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | mended |
 | [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
+| [root-in-a-container-cannot-run-an-episode](root-in-a-container-cannot-run-an-episode.md) | Root in a container could not run an episode | mended |
 | [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
 | [run-advises-saving-a-snapshot-as-utf-8](run-advises-saving-a-snapshot-as-utf-8.md) | `run` advised saving a saved cluster as UTF-8 | mended |
 | [run-branch-passes-a-fault-that-never-acted](run-branch-passes-a-fault-that-never-acted.md) | `run --branch` passed a branch whose drawn fault never acted | mended |
@@ -1004,6 +1018,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [search-across-an-upgrade-loses-runs](search-across-an-upgrade-loses-runs.md) | A search that went on after an upgrade lost runs | mended |
 | [search-awaiting-output-blocks-submissions](search-awaiting-output-blocks-submissions.md) | A search that waited for a run's output could block every submission | mended |
 | [search-by-zone-sees-only-a-zones-first-member](search-by-zone-sees-only-a-zones-first-member.md) | A search by zone saw only each zone's first member | mended |
+| [search-discards-a-no-verdict-run-that-it-keeps](search-discards-a-no-verdict-run-that-it-keeps.md) | A search discarded a run with no verdict that it meant to keep | mended |
+| [search-draws-its-faults-into-a-quiet-spell](search-draws-its-faults-into-a-quiet-spell.md) | A search drew its faults into a quiet spell | mended |
 | [search-drops-branches-with-leader](search-drops-branches-with-leader.md) | A search dropped its running branches with the leader | narrowed |
 | [search-fails-killed-verdict-member](search-fails-killed-verdict-member.md) | A search failed a right program as "killed and not restarted" | mended |
 | [search-forgets-branches-of-lost-host](search-forgets-branches-of-lost-host.md) | A search forgot the branches of a lost host | mended |
@@ -1039,14 +1055,15 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [server-never-hears-that-its-forward-client-has-gone](server-never-hears-that-its-forward-client-has-gone.md) | A server never heard that its `forward` client had gone | mended |
 | [server-that-exits-at-once-passes](server-that-exits-at-once-passes.md) | A Compose run passed whose servers had exited at once | mended |
 | [server-that-its-health-check-ends-passes-as-a-job](server-that-its-health-check-ends-passes-as-a-job.md) | A server that its health check had ended passed as a job | mended |
+| [server-with-no-ports-that-exits-at-once-passes](server-with-no-ports-that-exits-at-once-passes.md) | A server with no ports that exited at once passed | mended |
 | [service-cannot-signal-its-init](service-cannot-signal-its-init.md) | `kill -CHLD 1` gave `EPERM` in a service | mended |
 | [service-has-no-cgroup-limits-to-read](service-has-no-cgroup-limits-to-read.md) | A service could not read its limits from its cgroup | mended |
 | [service-stopped-by-a-signal-is-never-started-again](service-stopped-by-a-signal-is-never-started-again.md) | A service that a signal had stopped was never started again | mended |
 | [service-that-a-signal-ends-late-stays-down-in-a-quiet-spell](service-that-a-signal-ends-late-stays-down-in-a-quiet-spell.md) | A service that a signal ended late stayed down in a quiet spell | mended |
 | [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | mended |
-| [service-that-needs-the-tests-fails-after-their-pass](service-that-needs-the-tests-fails-after-their-pass.md) | A service that needs the tests fails the run after their pass | open |
+| [service-that-needs-the-tests-fails-after-their-pass](service-that-needs-the-tests-fails-after-their-pass.md) | A service that needs the tests fails the run after their pass | mended |
 | [services-have-no-reverse-names](services-have-no-reverse-names.md) | A service's address led back to no name | mended |
-| [setup-wait-awaits-a-spare-that-is-kept-off](setup-wait-awaits-a-spare-that-is-kept-off.md) | `setup_wait` awaits a spare that is kept off | open |
+| [setup-wait-awaits-a-spare-that-is-kept-off](setup-wait-awaits-a-spare-that-is-kept-off.md) | `setup_wait` awaits a spare that is kept off | mended |
 | [shared-boot-keeps-another-episodes-start-time](shared-boot-keeps-another-episodes-start-time.md) | Episodes that shared a boot were judged by the first one's `start` | mended |
 | [shared-code-reads-the-hosts-counter](shared-code-reads-the-hosts-counter.md) | Code written into a shared, executable mapping read the host's counter | mended |
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
@@ -1072,6 +1089,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [shrinking-many-faults-exhausts-the-controller](shrinking-many-faults-exhausts-the-controller.md) | Shrinking 2,000 faults exhausted the controller | mended |
 | [shrunk-fault-before-fork-at](shrunk-fault-before-fork-at.md) | Shrinking moved a fault before `fork_at` | mended |
 | [shutdown-fault-that-does-nothing-in-a-programs-own-passes](shutdown-fault-that-does-nothing-in-a-programs-own-passes.md) | A `shutdown` fault lost its `grace` during a program's own `poweroff` | mended |
+| [shutdown-of-a-kubernetes-node-kills-its-pods](shutdown-of-a-kubernetes-node-kills-its-pods.md) | A shutdown of a Kubernetes node killed its pods | mended |
+| [shutdown-of-a-service-ignores-its-stop-signal](shutdown-of-a-service-ignores-its-stop-signal.md) | A shutdown of a service ignores its stop signal | mended |
 | [siblings-events-hide-a-stalled-assertion](siblings-events-hide-a-stalled-assertion.md) | A sibling's events hid a stalled assertion | mended |
 | [signal-during-lease-break-hangs-guest-kernel](signal-during-lease-break-hangs-guest-kernel.md) | A signal during a lease break spun the guest's kernel | mended |
 | [signal-for-an-exited-thread-kills-its-process](signal-for-an-exited-thread-kills-its-process.md) | `SIGKILL` for a first thread that had exited killed the others | mended |
@@ -1086,7 +1105,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [slew-runs-on-through-a-freeze](slew-runs-on-through-a-freeze.md) | A slew of 0.1 s ran on through a freeze, to 15 s | mended |
 | [slow-backup-loses-a-running-search](slow-backup-loses-a-running-search.md) | A slow backup had no snapshot of a running search | mended |
 | [slow-backup-names-findings-that-it-lacks](slow-backup-names-findings-that-it-lacks.md) | A slow backup of a running search named findings that it lacked | mended |
-| [slow-crash-loop-passes-beside-a-standing-fault](slow-crash-loop-passes-beside-a-standing-fault.md) | A slow crash loop passes beside a standing fault | open |
+| [slow-crash-loop-passes-beside-a-standing-fault](slow-crash-loop-passes-beside-a-standing-fault.md) | A slow crash loop passes beside a standing fault | mended |
 | [slow-etcd-member-is-never-left](slow-etcd-member-is-never-left.md) | A slow member of etcd was never left | mended |
 | [slow-fork-is-tried-for-ever](slow-fork-is-tried-for-ever.md) | A fork that always outlasted its lease was tried for ever | mended |
 | [slow-fork-reports-wrong-clock](slow-fork-reports-wrong-clock.md) | A slow fork replied with a clock ahead of its copy's | mended |
@@ -1128,7 +1147,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stack-outgrows-the-address-limit](stack-outgrows-the-address-limit.md) | The first stack's growth ignored other mappings under `RLIMIT_AS` | mended |
 | [stack-that-was-only-read-is-taken-back](stack-that-was-only-read-is-taken-back.md) | Stack that a program had only read was taken back under `RLIMIT_AS` | mended |
 | [stale-copy-under-a-late-mount-takes-results](stale-copy-under-a-late-mount-takes-results.md) | An old copy of the objects under a late mount took results | mended |
-| [stale-junit-file-is-the-cause](stale-junit-file-is-the-cause.md) | A stale JUnit file is the cause | open |
+| [stale-junit-file-is-the-cause](stale-junit-file-is-the-cause.md) | A stale JUnit file is the cause | mended |
 | [stale-note-in-the-home-hides-the-one-in-var-tmp](stale-note-in-the-home-hides-the-one-in-var-tmp.md) | A stale note in the home hid the one in `/var/tmp` | mended |
 | [stalled-downloads-exhaust-a-controllers-memory](stalled-downloads-exhaust-a-controllers-memory.md) | One team's stalled downloads could exhaust a controller's memory | mended |
 | [stalled-downloads-fill-an-agents-disk](stalled-downloads-fill-an-agents-disk.md) | One team's stalled downloads filled an agent's disk | mended |
@@ -1145,7 +1164,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [start-after-the-verdict-pays-a-members-debt](start-after-the-verdict-pays-a-members-debt.md) | A start after the verdict paid a member's debt | mended |
 | [start-blames-its-caller-for-a-drained-host](start-blames-its-caller-for-a-drained-host.md) | `start` blamed its caller if the only host that fitted was drained | mended |
 | [start-fails-when-the-leader-dies](start-fails-when-the-leader-dies.md) | `start --until` failed when the leader died, and left a cluster | mended |
-| [start-gives-up-at-a-restart-of-the-leader](start-gives-up-at-a-restart-of-the-leader.md) | `start` gives up at a restart of the leader | open |
+| [start-gives-up-at-a-restart-of-the-leader](start-gives-up-at-a-restart-of-the-leader.md) | `start` gives up at a restart of the leader | mended |
 | [start-hangs-on-a-dead-host-beside-an-idle-local-agent](start-hangs-on-a-dead-host-beside-an-idle-local-agent.md) | `start` hangs on a dead host beside an idle local agent | mended |
 | [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | mended |
 | [started-cluster-passes-though-a-freeze-kept-a-member-from-running](started-cluster-passes-though-a-freeze-kept-a-member-from-running.md) | A started cluster passed though a freeze had kept a member from running | mended |
@@ -1170,7 +1189,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stopping-controller-prints-a-panic](stopping-controller-prints-a-panic.md) | A controller that was told to stop could print a panic | mended |
 | [store-just-after-a-first-reading-leaves-a-trunk-stale](store-just-after-a-first-reading-leaves-a-trunk-stale.md) | A store just after a guest's first reading left a kept trunk stale | mended |
 | [store-lost-during-a-second-move-fails-the-cluster](store-lost-during-a-second-move-fails-the-cluster.md) | A store that is lost during a second move fails the cluster | mended |
-| [store-lost-during-a-second-moves-transfer-loses-the-cluster](store-lost-during-a-second-moves-transfer-loses-the-cluster.md) | A store that is lost during a second move's transfer loses the cluster | open |
+| [store-lost-during-a-second-moves-transfer-loses-the-cluster](store-lost-during-a-second-moves-transfer-loses-the-cluster.md) | A store that is lost during a second move's transfer loses the cluster | mended |
 | [store-that-loses-its-last-second-is-served](store-that-loses-its-last-second-is-served.md) | A store that lost its last second was served | mended |
 | [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
 | [stores-beside-generated-code-are-charged-for-hidden-faults](stores-beside-generated-code-are-charged-for-hidden-faults.md) | A program that wrote and ran generated code by turns read 40 times too long | mended |
@@ -1195,8 +1214,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | mended |
 | [teams-tokens-get-small-wrong-answers](teams-tokens-get-small-wrong-answers.md) | Teams' tokens got three small wrong answers | mended |
 | [tear-down-checks-a-cluster-that-the-plugin-has-healed](tear-down-checks-a-cluster-that-the-plugin-has-healed.md) | A `tearDown` checked a cluster that the plugin had healed | mended |
-| [tear-downs-report-hides-a-crash](tear-downs-report-hides-a-crash.md) | A report that a `tearDown` gets hides a crash | open |
-| [teardown-inside-a-hold-is-judged-despite-remove](teardown-inside-a-hold-is-judged-despite-remove.md) | A teardown inside a hold is judged despite remove() | open |
+| [tear-downs-report-hides-a-crash](tear-downs-report-hides-a-crash.md) | A report that a `tearDown` gets hides a crash | mended |
+| [teardown-inside-a-hold-is-judged-despite-remove](teardown-inside-a-hold-is-judged-despite-remove.md) | A teardown inside a hold is judged despite remove() | mended |
 | [template-beside-a-verdict-service-never-runs](template-beside-a-verdict-service-never-runs.md) | A template beside a verdict service never ran | mended |
 | [template-one-folder-too-deep-passes](template-one-folder-too-deep-passes.md) | A template that lay one folder too deep passed | mended |
 | [temporary-farm-fills-its-disk-with-collected-results](temporary-farm-fills-its-disk-with-collected-results.md) | A temporary farm kept what its caller had, and then waited for disk | mended |
@@ -1230,6 +1249,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [truthy-condition-in-a-forked-worker-ends-the-run](truthy-condition-in-a-forked-worker-ends-the-run.md) | A truthy condition in a forked worker ended the run | mended |
 | [two-commands-mix-one-folder-of-results](two-commands-mix-one-folder-of-results.md) | Two commands mixed one folder of results | mended |
 | [two-dead-hosts-stall-batches-for-ten-minutes-beside-an-idle-local-agent](two-dead-hosts-stall-batches-for-ten-minutes-beside-an-idle-local-agent.md) | Two dead hosts stalled batches beside an idle local agent | mended |
+| [uncached-read-of-a-read-only-shared-volume-evades-a-fault](uncached-read-of-a-read-only-shared-volume-evades-a-fault.md) | An uncached read of a read-only shared volume evaded a fault | mended |
 | [undone-burst-leaves-a-deeper-stack](undone-burst-leaves-a-deeper-stack.md) | A burst that a replay undid left the stack deeper | mended |
 | [undone-restore-drops-newer-tokens](undone-restore-drops-newer-tokens.md) | Undoing a restore dropped the newer tokens | mended |
 | [undone-restore-revokes-tokens-of-the-released-build](undone-restore-revokes-tokens-of-the-released-build.md) | An undone restore revoked the tokens that 9b1f49ad had made | mended |
@@ -1254,8 +1274,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [unused-stack-counts-against-address-limit](unused-stack-counts-against-address-limit.md) | The unused part of the first stack counted against `RLIMIT_AS` | mended |
 | [up-accepts-a-short-token](up-accepts-a-short-token.md) | `up` served other machines under a token of one letter | mended |
 | [up-begins-a-farm-beneath-a-bare-mount-point](up-begins-a-farm-beneath-a-bare-mount-point.md) | `up` begins a new farm beneath a bare mount point if it has no note | mended |
-| [up-begins-a-farm-beneath-a-new-mount-point](up-begins-a-farm-beneath-a-new-mount-point.md) | `up` begins a new farm beneath a mount point that was made anew | open |
+| [up-begins-a-farm-beneath-a-new-mount-point](up-begins-a-farm-beneath-a-new-mount-point.md) | `up` begins a new farm beneath a mount point that was made anew | mended |
 | [up-started-during-its-restore-loses-every-teams-token](up-started-during-its-restore-loses-every-teams-token.md) | An `up` that was started during its restore lost every team's token | mended |
+| [upgrade-loses-a-callers-output](upgrade-loses-a-callers-output.md) | An upgrade ended callers' clusters and lost their output | mended |
 | [upgrade-on-a-nearly-full-object-disk-locks-out-both-versions](upgrade-on-a-nearly-full-object-disk-locks-out-both-versions.md) | An upgrade on a nearly full object disk locked out both versions | mended |
 | [upgrade-passes-a-queued-branch-whose-fault-never-acted](upgrade-passes-a-queued-branch-whose-fault-never-acted.md) | The upgrade passed a lone drawn branch whose fault never acted | mended |
 | [upgrade-refuses-a-repeated-retry-or-shrink](upgrade-refuses-a-repeated-retry-or-shrink.md) | The upgrade refused a repeated `retry` or `shrink` | mended |
@@ -1291,9 +1312,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wait-hangs-when-the-only-host-loses-power](wait-hangs-when-the-only-host-loses-power.md) | `wait` hung when the only host lost power | mended |
 | [waiting-batch-gives-no-reason](waiting-batch-gives-no-reason.md) | A batch that waited gave no reason | mended |
 | [waiting-resume-undoes-a-later-resume](waiting-resume-undoes-a-later-resume.md) | A waiting `resume` undid a later `resume` | mended |
-| [waiting-services-mount-point-shows-in-a-shared-volume](waiting-services-mount-point-shows-in-a-shared-volume.md) | A waiting service's mount point shows in a shared volume | open |
+| [waiting-services-mount-point-shows-in-a-shared-volume](waiting-services-mount-point-shows-in-a-shared-volume.md) | A waiting service's mount point shows in a shared volume | mended |
 | [waiting-unix-writer-gets-sigpipe](waiting-unix-writer-gets-sigpipe.md) | A writer that waited on a Unix stream got SIGPIPE | mended |
 | [warp-passes-flush-after-freeze](warp-passes-flush-after-freeze.md) | After a freeze, warps passed a flush that was in flight | mended |
+| [watch-fails-on-the-examples-old-etcd](watch-fails-on-the-examples-old-etcd.md) | Watches failed on the example's old etcd | mended |
 | [watcher-never-hears-of-unmount](watcher-never-hears-of-unmount.md) | inotify said nothing at an unmount | mended |
 | [what-fits-no-disk-takes-minutes-to-fail](what-fits-no-disk-takes-minutes-to-fail.md) | An upload or output that fits no disk took four minutes to fail | mended |
 | [whole-false-assertion-is-held-past-the-verdict](whole-false-assertion-is-held-past-the-verdict.md) | A whole false assertion was held past the verdict | mended |
@@ -1310,7 +1332,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wipe-that-spares-a-folder-tested-by-mkdir-passes](wipe-that-spares-a-folder-tested-by-mkdir-passes.md) | A wipe that spared a folder that `mkdir` tested passed | mended |
 | [wipe-that-spares-a-shared-volume-passes](wipe-that-spares-a-shared-volume-passes.md) | A `wipe` that spared a shared volume passed | mended |
 | [wipe-that-spares-a-tested-folder-passes](wipe-that-spares-a-tested-folder-passes.md) | A `wipe` passed that spared a folder which its service tests for | mended |
-| [wipe-that-spares-what-unlink-or-lseek-finds-passes](wipe-that-spares-what-unlink-or-lseek-finds-passes.md) | A wipe that spares what `unlink` or `lseek` finds passes | open |
+| [wipe-that-spares-what-unlink-or-lseek-finds-passes](wipe-that-spares-what-unlink-or-lseek-finds-passes.md) | A wipe that spares what `unlink` or `lseek` finds passes | mended |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |
 | [work-between-spins-is-left-off-the-clock](work-between-spins-is-left-off-the-clock.md) | Work between two spins was left off the clock | mended |
 | [work-on-an-idle-cpu-makes-a-nice-timer-late](work-on-an-idle-cpu-makes-a-nice-timer-late.md) | Work on an idle CPU made a nice thread's timer late | mended |
