@@ -164,7 +164,6 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What one caller may hold](one-caller-against-all.md)
 - [Leads about the store that were run, or left](leads-of-the-store.md)
 - [Hosts that live, and are wrong, slow or stuck](sick-hosts.md)
-- [Knocking at an agent's address](knocking.md)
 - [Knocking at an agent's address](knocking.md): *partly replaced by [patience.md](patience.md)*
 - [Waiting for a silent host, and for a leader](patience.md)
 - [Stalled callers on every route](stalled-callers-on-every-route.md)
