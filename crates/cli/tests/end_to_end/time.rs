@@ -319,3 +319,10 @@ fn where_a_turn_ends_never_shows() {
         cut.check_replay("episode", &[]);
     }
 }
+
+#[test]
+fn with_free_computing_a_loop_that_sizes_its_rounds_by_the_clock_stays_short() {
+    let scratch = Scratch::new();
+    let episode = format!("computing = 'free'\nseed = 2\n{}", program_episode("1m", &[]));
+    scratch.compile("programs/calibration.c", &[]).run(&episode, &[]).exits(0);
+}

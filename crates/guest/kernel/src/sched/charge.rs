@@ -166,7 +166,7 @@ pub(super) fn throttled(used_ns: u64) -> u64 {
 
 fn set_haste(haste: u32) {
     BOOKS.haste.set(haste);
-    clock::scale_costs(present_throttle().percent * u64::from(haste));
+    clock::scale_costs(present_throttle().percent, haste.into(), is_free());
 }
 
 pub(super) fn note_whole_slice() {

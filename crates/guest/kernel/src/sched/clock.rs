@@ -11,6 +11,10 @@ use lockstep_platform::CLOCK;
 /// What a system call and a clock reading cost. Neither is above Linux's, so that measured time makes up the rest.
 const CALL_NS: u64 = 100;
 const READING_NS: u64 = 20;
+/// With free computing, a reading costs at least this, since it also stands for the work since the last. A loop that sizes
+/// its next round by the clock would otherwise find every round all but instant, and make the next one fifty times as long.
+/// From 250 ns on, .NET takes the clock for a slow one and measures for four times as long, which is as bad.
+const FREE_READING_NS: u64 = 200;
 
 struct Bounds {
     /// The turn's limit.
@@ -66,10 +70,11 @@ pub fn reading_ns() -> u64 {
     CLOCK.next_reading_ns()
 }
 
-/// Makes the fixed costs this share of their usual size.
-pub(super) fn scale_costs(percent: u64) {
-    BOUNDS.call_ns.set(CALL_NS * percent / 100);
-    CLOCK.reading_ns.set(READING_NS * percent / 100);
+/// Makes the fixed costs this share of their usual size, and `haste` times that.
+pub(super) fn scale_costs(percent: u64, haste: u64, is_free: bool) {
+    let reading_ns = (READING_NS * haste).max(if is_free { FREE_READING_NS } else { 0 });
+    BOUNDS.call_ns.set(CALL_NS * haste * percent / 100);
+    CLOCK.reading_ns.set(reading_ns * percent / 100);
 }
 
 /// Adds a cost to the clock, unless the scheduler is needed first.
