@@ -222,3 +222,4 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Tests on a starved machine](tests-on-a-starved-machine.md)
 - [The tests that went with etcd](tests-that-went-with-etcd.md)
 - [Whether busy programs replay](busy-replays.md)
+- [Charging memory before it is given, and choosing a victim at the limit](charging-memory.md)

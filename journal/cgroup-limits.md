@@ -1,6 +1,6 @@
 # Making a control group's limits act
 
-**Partly replaced:** most looks now take [a bound from the count of faults](large-programs.md), and list no pages.
+**Partly replaced:** most looks now take [a bound from the count of faults](large-programs.md), and list no pages. Who is killed or delayed follows [a later rule](charging-memory.md).
 
 ## The problem
 

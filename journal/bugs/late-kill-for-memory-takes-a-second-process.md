@@ -10,3 +10,4 @@
   With eight at once on two cores, the first program failed 2 of 500 runs before, and none of 1,000 after, nor of 600 once the excuse had been narrowed.
 - **Cost:** While a pool has an overshoot, each count lists its pages in each process that maps it. That was not measured.
 - **Rejected, on paper:** No second kill until the member grows again. A new worker would then use the whole pool without growing it, and pass where Linux kills it.
+- **Since:** Nothing is excused any more. Shared memory is [charged before it is given](../charging-memory.md).

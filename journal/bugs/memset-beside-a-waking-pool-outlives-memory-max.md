@@ -9,3 +9,4 @@
   Withholding the excuse while any other thread is in mid-burst would kill a parent that merely polls for its worker, by chance.
 - **Test:** The second case of `containers::a_groups_limits_on_memory_meet_all_growth`. Without the fix it depends on who looks first, and failed 3 runs of 6. With it, 100 crowded runs passed, and 450 of `cgroup_memory.c`.
 - **Cost:** Each look that measures asks for the size of each shared memory a second time. Its time was not measured.
+- **Since:** Nothing is excused any more. Shared memory is [charged before it is given](../charging-memory.md).

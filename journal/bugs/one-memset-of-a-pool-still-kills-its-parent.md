@@ -3,5 +3,5 @@
 - **Found by:** The tester of [the fix for overshoot](late-kill-for-memory-takes-a-second-process.md), a model. It is older than that fix.
 - **How it showed:** In a member of 256 MiB, a worker's one `memset` filled a pool of 800 MiB. It was killed only at the end, and then so was its parent, "using 0 MiB".
 - **Cause:** Nothing is counted during one call or one repeated instruction, and that fix excuses at most 96 MiB and half of `memory`.
-- **Fix:** **Open.** To excuse more would leave the host with no bound. To drop the excess would lose pages that Linux keeps, since nothing says which were written last. Both were only argued. The writer would have to be stopped sooner.
-- **Test:** Its script, in `reproducers/open`.
+- **Fix:** By [one rule for memory](../charging-memory.md), a shared page is charged before it is given, so the writer stops at the limit.
+- **Test:** `memory_kills::one_that_only_maps_a_pool_outlives_the_worker_that_overfills_it`.

@@ -73,6 +73,7 @@ mod lost_requests;
 mod mapped_disk;
 mod members;
 mod memory;
+mod memory_kills;
 mod mishaps;
 mod mounts;
 mod move_faults;

@@ -49,3 +49,21 @@ assert resident() - before > 24";
     let member = verdict_member("m", &["python3", "-c", program]);
     Scratch::new().run(&format!("computing = 'free'\n{member}"), &[]).ok();
 }
+
+#[test]
+fn a_page_that_left_the_cache_after_it_was_mapped_needs_no_disk_in_a_child() {
+    let program = "import mmap, os
+file = os.open('/table', os.O_RDWR | os.O_CREAT); os.write(file, b'x' * (1 << 20)); os.fsync(file)
+table = mmap.mmap(file, 0)
+table[:1 << 19:4096]; os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+with open('/run/lockstep/fault', 'w') as faults: print('disk = {member = \"m\", fail_reads = 1}', file=faults)
+if not os.fork(): os._exit(table[::4096] != b'x' * 256)
+assert os.wait()[1] == 0
+try: os.pread(file, 1, 0)
+except OSError: print('the fault stands')";
+    for computing in ["charged", "free"] {
+        let (scratch, member) = (Scratch::new(), verdict_member("m", &["python3", "-c", program]));
+        scratch.run(&format!("computing = '{computing}'\nguest_faults = true\n{member}"), &[]).ok();
+        assert_eq!(scratch.stdout("episode", "m"), "the fault stands\n");
+    }
+}

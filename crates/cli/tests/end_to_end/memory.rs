@@ -227,3 +227,16 @@ fn the_pieces_of_mapped_files_fit_the_host_beside_many_mappings() {
         scratch.run(&format!("{member}files = {{ '/program' = 'program', '/table' = 'table' }}\n"), &[]).exits(0);
     }
 }
+
+#[test]
+fn a_page_that_was_only_read_is_resident_in_each_branch() {
+    let reader = "import ctypes, mmap, time
+libc, resident = ctypes.CDLL(None), ctypes.create_string_buffer(2)
+libc.mmap.restype = ctypes.c_void_p
+pages = libc.mmap(ctypes.c_void_p(1 << 33), 8192, 3, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+ctypes.string_at(pages, 1); time.sleep(2)
+libc.mincore(ctypes.c_void_p(pages), 8192, resident); print(list(resident.raw))";
+    let (scratch, member) = (Scratch::new(), verdict_member("m", &["python3", "-c", reader]));
+    scratch.run(&format!("computing = 'free'\nfork_at = '1s'\n{member}{}", crate::snapshots::BRANCHES), &[]).exits(0);
+    assert_eq!(["episode.a", "episode.b"].map(|branch| scratch.stdout(branch, "m")), ["[1, 0]\n"; 2]);
+}

@@ -18,7 +18,7 @@ pub const FOLDER: &str = "recording";
 pub const EPISODE_FILE: &str = "episode.json";
 /// Either of those while it is written. It comes and goes, and no member's file has such a name.
 pub const DRAFT_FILE: &str = ".draft";
-const FORMAT: &str = "lockstep-recording-3";
+const FORMAT: &str = "lockstep-recording-4";
 
 /// One part's share of a recording.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +62,6 @@ pub struct MemberRecording {
     /// What its kernel measured on the host, in a form that only that kernel reads.
     #[serde(with = "serde_bytes")]
     pub measured: Vec<u8>,
-    /// When it was told that it was over its memory cap.
-    pub memory_kills_ns: Vec<u64>,
     pub trail: Trail,
     /// A digest of the files that it left as `results`.
     pub results: [u8; 16],

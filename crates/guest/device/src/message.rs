@@ -89,8 +89,6 @@ pub enum ToGuest<'a> {
     Branched { entropy: [u8; 32], name: Option<&'a str> },
     /// The keys for `get_random()`, each after the count of draws from which it serves. The last that is due holds.
     DrawKeys(Vec<(u64, u64)>),
-    /// The member is over its memory cap: its largest process is killed.
-    OutOfMemory,
     /// Asks for a process as [`FromGuest::Core`]s.
     DumpCore { pid: u32 },
     /// Asks for the next [`FromGuest::Copied`]s of a file or folder. It comes again until they have ended.
@@ -221,10 +219,6 @@ pub enum FromGuest<'a> {
     },
     /// Such a line has been taken up again. One that is refused at an exit never is.
     FaultResumed,
-    /// What pipes, sockets and message queues hold now, to within 1 MiB.
-    Buffers {
-        bytes: u64,
-    },
     /// Whether a fault found a process or a file to act on, and if not, why.
     /// Of a power loss, a wipe, or a corruption that has already found a file: what it had to spare.
     Found(Result<(), &'a str>),

@@ -4,7 +4,7 @@ use crate::{Malformed, layout::MAILBOX_BYTES};
 use alloc::vec::Vec;
 use core::{
     cell::UnsafeCell,
-    sync::atomic::{AtomicU32, AtomicU64, Ordering},
+    sync::atomic::{AtomicU32, Ordering},
     time::Duration,
 };
 use rustix::thread::futex;
@@ -23,20 +23,18 @@ pub enum Phase {
     Freeze = 3,
     /// The guest has done so.
     Frozen = 4,
-    /// The guest puts what its programs hold in [`Device::held_bytes`]. That is exact if it is over their cap.
-    Count = 5,
     /// The guest notes which pages its processes share with each other, since after a fork the host cannot tell.
-    Survey = 6,
+    Survey = 5,
     /// The guest frees what Linux would have as clean cache.
-    Reclaim = 7,
+    Reclaim = 6,
     /// A new copy maps its own files wherever it still has its source's.
-    Remap = 8,
+    Remap = 7,
     /// The guest puts all its state in its memory file and the top layer of its store. It must never run again.
-    Save = 9,
+    Save = 8,
     /// Its processes could not be rebuilt exactly, so it has not.
-    NotSaved = 10,
+    NotSaved = 9,
     /// A guest that is launched in this phase has such files, and rebuilds its processes from them.
-    Restore = 11,
+    Restore = 10,
 }
 
 /// Bytes that one side writes during its turn and the other reads during the next.
@@ -113,10 +111,6 @@ pub struct Device {
     pub inbox: Mailbox<MAILBOX_BYTES>,
     /// Encoded `FromGuest` messages.
     pub outbox: Mailbox<MAILBOX_BYTES>,
-    /// The answer to the latest [`Phase::Count`].
-    pub held_bytes: AtomicU64,
-    /// Set before a kill for memory: the most that its shared memory has gained since it was last found within its cap.
-    pub grown_bytes: AtomicU64,
 }
 
 impl Device {
@@ -128,13 +122,12 @@ impl Device {
             2 => Ok(Phase::ForkFailed),
             3 => Ok(Phase::Freeze),
             4 => Ok(Phase::Frozen),
-            5 => Ok(Phase::Count),
-            6 => Ok(Phase::Survey),
-            7 => Ok(Phase::Reclaim),
-            8 => Ok(Phase::Remap),
-            9 => Ok(Phase::Save),
-            10 => Ok(Phase::NotSaved),
-            11 => Ok(Phase::Restore),
+            5 => Ok(Phase::Survey),
+            6 => Ok(Phase::Reclaim),
+            7 => Ok(Phase::Remap),
+            8 => Ok(Phase::Save),
+            9 => Ok(Phase::NotSaved),
+            10 => Ok(Phase::Restore),
             _ => Err(Malformed),
         }
     }

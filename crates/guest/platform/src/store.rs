@@ -14,7 +14,7 @@ use linux_raw_sys::general::{__NR_close, __NR_dup3, __NR_pread64, __NR_pwrite64}
 use lockstep_device::layout::{MEMORY_FD, MEMORY_FILE_BYTES, NEW_MEMORY_FD, SHARED_MEMORY_OFFSET, STORE_FD};
 use rustix::{
     fd::AsRawFd,
-    fs::{self, FallocateFlags, SeekFrom},
+    fs::{self, FallocateFlags},
     net::RecvFlags,
 };
 
@@ -70,19 +70,6 @@ pub fn discard(offset: u64, len: u64) {
 pub fn discard_shared(offset: u64, len: u64) -> Result<()> {
     punch_hole(MEMORY_FD, shared_offset(offset, len)?, len);
     Ok(())
-}
-
-/// How much of a range of shared memory has pages.
-pub fn shared_bytes_in(offset: u64, len: u64) -> Result<u64> {
-    let seek =
-        |to| only_errors(fs::seek(fixed_fd(MEMORY_FD), to), &[HostError::NXIO], format_args!("count shared memory"));
-    let (mut at, mut bytes) = (shared_offset(offset, len)?, 0);
-    let end = at + len;
-    while let Some(start) = seek(SeekFrom::Data(at)).ok().filter(|start| *start < end) {
-        at = seek(SeekFrom::Hole(start))?.min(end);
-        bytes += at - start;
-    }
-    Ok(bytes)
 }
 
 pub(crate) fn punch_hole(fd: i32, offset: u64, len: u64) {

@@ -108,7 +108,7 @@ pub fn serve_chores(serve: impl Fn(Phase) -> Phase) {
 
 fn is_chore(phase: Phase) -> bool {
     use Phase::*;
-    matches!(phase, Freeze | Count | Survey | Reclaim | Remap | Save | Restore)
+    matches!(phase, Freeze | Survey | Reclaim | Remap | Save | Restore)
 }
 
 /// Gives the agent the turn, and never takes another.

@@ -195,15 +195,6 @@ impl Guest {
         if self.enter(chore, page, cancelled)? == Phase::Usual { Ok(()) } else { Err(garbled().into()) }
     }
 
-    /// What such a guest says that it holds of its `memory`.
-    pub fn held_bytes(&self, page: &ClusterPage, cancelled: &AtomicBool) -> Result<u64, Trouble> {
-        self.order(Phase::Count, page, cancelled).map(|()| self.device.held_bytes.load(Ordering::Relaxed))
-    }
-
-    pub fn tell_growth(&self, bytes: u64) {
-        self.device.grown_bytes.store(bytes, Ordering::Relaxed);
-    }
-
     /// The part of [`file_bytes`](Self::file_bytes) that is new file contents.
     pub fn store_bytes(&self) -> io::Result<u64> {
         self.store.allocated_bytes()

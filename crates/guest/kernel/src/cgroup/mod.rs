@@ -94,7 +94,14 @@ pub fn root() -> Rc<Cgroup> {
 
 /// Call it when the member may have come to a host with another clock.
 pub fn forget_host_times() {
-    root().subtree().iter().for_each(|group| group.doubt_memory());
+    root().subtree().iter().for_each(|group| group.forget_measurement());
+}
+
+/// Call it when a replay becomes a run of its own, since it has measured nothing.
+pub fn measure_afresh() {
+    if crate::machine::is_on() {
+        root().subtree().iter().for_each(Cgroup::look_afresh);
+    }
 }
 
 /// Comes after every process has ended.
@@ -126,40 +133,6 @@ pub fn renew_for_container() {
 #[inline]
 pub fn is_divided() -> bool {
     IS_DIVIDED.get()
-}
-
-/// Holds the running thread to its groups' limits on memory, as it enters the kernel. It may be delayed, or killed.
-#[inline]
-pub fn enforce(thread: &Thread) {
-    if has_memory_limit(thread) {
-        memory::enforce(thread, memory::Occasion::Entry);
-    }
-}
-
-/// The same after a call, before another thread can run and be blamed for the pages that the call took.
-#[inline]
-pub fn enforce_after_call(thread: &Thread) {
-    if has_memory_limit(thread) && !thread.is_ending() {
-        memory::enforce(thread, memory::Occasion::Return);
-    }
-}
-
-/// The same once a call has set pages aside. It says whether that killed the thread, and the call must then give them back.
-pub fn dies_of_allocation(thread: &Thread) -> bool {
-    if has_memory_limit(thread) {
-        memory::enforce(thread, memory::Occasion::Allocation);
-    }
-    thread.is_ending()
-}
-
-#[inline]
-fn has_memory_limit(thread: &Thread) -> bool {
-    thread.task.cgroup.borrow().as_ref().is_some_and(|group| group.bounds.borrow().limits_memory.is_some())
-}
-
-/// The same for a thread in a long burst, which cannot be delayed.
-pub fn enforce_in_burst(thread: &Thread) {
-    memory::enforce(thread, memory::Occasion::Burst);
 }
 
 impl Cgroup {
@@ -272,6 +245,7 @@ impl Cgroup {
         }
         if controllers.contains(Controllers::MEMORY) {
             self.memory.settings.take();
+            self.all_living().iter().for_each(|process| memory::forgive_delays(process));
         }
         if controllers.contains(Controllers::PIDS) {
             self.pids.max.take();
@@ -288,7 +262,7 @@ impl Cgroup {
             group.bounds.replace(Bounds {
                 cpus: group.cpuset.cpus.get().within(parent.effective_cpus()),
                 has_quota: above.has_quota || group.cpu.settings().quota_ns.is_some(),
-                limits_memory: group.memory.lowest_limit().map(|_| Rc::downgrade(&group)).or(above.limits_memory),
+                limits_memory: group.lowest_limit().map(|_| Rc::downgrade(&group)).or(above.limits_memory),
             });
         }
     }
@@ -353,18 +327,18 @@ impl Cgroup {
         }
     }
 
-    /// Takes in a process that is new, or has not ended. Its memory comes with it.
+    /// Takes in a process that is new, or has not ended. Its private memory comes with it.
     pub fn admit(self: &Rc<Self>, process: &Rc<Process>) {
         process.cgroup.borrow().clone().inspect(Self::measure_peaks);
         let old = process.cgroup.replace(Some(self.clone()));
         self.count_population(1);
-        if let Some(old) = old {
+        if let Some(old) = &old {
             old.members.borrow_mut().remove(&process.pid);
             old.count_population(-1);
             old.review_freeze();
         }
         self.members.borrow_mut().insert(process.pid, Rc::downgrade(process));
-        self.doubt_memory();
+        old.inspect(|old| self.note_memory_moved(process, old));
         update_holds(process);
         self.review_freeze();
     }

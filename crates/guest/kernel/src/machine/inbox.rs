@@ -108,10 +108,7 @@ pub(super) fn collect() {
         match message {
             ToGuest::Packet { from, bytes } => add_packet(Letter { from, arrival_ns: at_ns, bytes: bytes.to_vec() }),
             message if message.is_timeless() => obey(message),
-            message => {
-                if message == ToGuest::OutOfMemory {
-                    sched::hurry(true);
-                }
+            _ => {
                 let bytes = encoded[..encoded.len() - rest.len()].to_vec();
                 insert(&INBOX.orders, Entry { at_ns, rank: 0, is_ack: false, bytes });
             }
@@ -259,10 +256,9 @@ fn obey(message: ToGuest) {
         ToGuest::Telltales(files) => mm::learn_telltales(files),
         ToGuest::HardLink { is_in_base, path, first } => add_hard_link(is_in_base, path, first),
         ToGuest::StandIn { path, part } => add_stand_in(path, part),
-        ToGuest::MeasureAfresh => sched::measure_afresh(),
-        ToGuest::OutOfMemory => {
-            sched::hurry(false);
-            process::kill_largest();
+        ToGuest::MeasureAfresh => {
+            sched::measure_afresh();
+            crate::cgroup::measure_afresh();
         }
         ToGuest::DumpCore { pid } => process::dump_core(pid),
         ToGuest::CopyOut { path } => INBOX.copying.set(copy::copy_out(path, INBOX.copying.take())),

@@ -170,11 +170,6 @@ pub fn send_core(pid: u32, offset: u64, bytes: &[u8]) {
     send(&FromGuest::Core { pid, offset, bytes });
 }
 
-/// Tells the agent how much the kernel's buffers hold.
-pub fn report_buffers(bytes: u64) {
-    send(&FromGuest::Buffers { bytes });
-}
-
 /// Adds a line to the member's trace of system calls.
 pub fn trace(line: &str) {
     send(&FromGuest::Trace { at_ns: clock::now(), line: clipped(line) });

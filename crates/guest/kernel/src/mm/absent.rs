@@ -4,18 +4,20 @@
 //! burst and fetches its page, and the cached pages around that are then opened. The kernel's own loads leave absent pages as they are,
 //! so a replay has the same ones. Code and the program's own file never wait for the disk.
 //!
-//! With free computing a file's mapping starts absent anyway, even one of those, and opens a block at a time, so that
-//! [its loads](super::file_pages) are known.
+//! With free computing a file's mapping starts absent anyway, and opens a block at a time, so that
+//! [its loads](super::file_pages) are known. A page that is absent only for that never asks the disk.
+//!
+//! [Shared memory](super::shared) starts absent too.
 
 use super::{
     AddressSpace, Region,
     census::{blocks_around, common},
-    fault, file_pages, page_floor,
+    fault, file_pages, page_floor, writes,
 };
-use crate::{prelude::*, process, vfs};
+use crate::{prelude::*, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_EXEC, SIGSEGV};
-use lockstep_platform::Fault;
+use lockstep_platform::{Fault, meter};
 
 /// The `trap_number` of a fault at an absent page. No CPU has it.
 pub const AT_ABSENT: u64 = 259;
@@ -23,9 +25,9 @@ pub const AT_ABSENT: u64 = 259;
 const MOST_RUNS: usize = 4000;
 
 impl Region {
-    fn is_of_own_program(&self) -> bool {
-        let program = process::current().process.program();
-        program.zip(self.file.as_ref()).is_some_and(|(program, file)| Rc::ptr_eq(&program.file, file))
+    /// Data that may have copies stays open.
+    fn can_close_again(&self) -> bool {
+        (!self.borrows || self.is_plain_code()) && self.extent().is_some()
     }
 }
 
@@ -34,29 +36,45 @@ impl AddressSpace {
     pub(super) fn close_uncached(&self, range: &Range<usize>) {
         let Some(region) = self.region_at(range.start) else { return };
         let part = region.clipped(range);
+        self.close_shared(&part);
         let is_data = part.extent().is_some() && part.protection & PROT_EXEC == 0;
         let is_uncached = |file| vfs::cached_around(file, part.offset).end < part.offsets().end;
-        if !part.backed().is_empty()
-            && (is_data && part.file.as_ref().is_some_and(is_uncached) || region.are_loads_trapped())
-        {
+        let needs_disk = !part.backed().is_empty() && is_data && part.file.as_ref().is_some_and(is_uncached);
+        if needs_disk {
+            self.unfetched.borrow_mut().insert(part.backed());
+        }
+        if needs_disk || region.are_loads_trapped() {
+            self.close(&part);
+        }
+    }
+
+    fn close(&self, part: &Region) {
+        if !part.backed().is_empty() {
             self.make_room_on_host();
             self.absent.borrow_mut().insert(part.backed());
-            self.bar_again(range);
+            self.bar_again(&(part.start..part.end));
         }
     }
 
     /// Call it when the kernel has mapped a segment of a program here.
     pub fn close_segment(&self, start: usize) {
-        if let Some(region) = self.region_at(start).filter(Region::are_loads_trapped) {
-            self.close_uncached(&(region.start..region.end));
+        self.region_at(start).filter(Region::are_loads_trapped).inspect(|region| self.close(region));
+    }
+
+    /// Call it when a part of a mapping no longer has its pages.
+    pub(super) fn close_again(&self, part: &Region) {
+        self.close_shared(part);
+        if part.can_close_again() {
+            self.unguard(&part.backed());
+            self.close_uncached(&(part.start..part.end));
         }
     }
 
-    /// Call it when a part of a mapping no longer has its file's pages. Data that may have copies stays open.
-    pub(super) fn close_again(&self, part: &Region) {
-        if (!part.borrows || part.is_plain_code()) && part.extent().is_some() {
-            self.unguard(&part.backed());
-            self.close_uncached(&(part.start..part.end));
+    /// Lets a new child's own loads from a region be known.
+    pub(super) fn close_inherited(&self, region: &Region) {
+        if region.can_close_again() {
+            self.unguard(&region.backed());
+            self.close(region);
         }
     }
 
@@ -84,36 +102,49 @@ impl AddressSpace {
         parts.map(|part| part.clipped(&part.backed())).filter(|part| part.bytes() > 0).collect()
     }
 
-    /// Opens whole pages with no word to the disk, and says whether any was absent.
+    /// Opens whole pages of files with no word to the disk, and says whether any was absent.
     pub(super) fn open_absent(&self, range: &Range<usize>) -> bool {
         if range.is_empty() || !self.has_absent(range) {
             return false;
         }
         self.make_room_on_host();
-        let parts = self.absent_in(range);
-        self.absent.borrow_mut().remove(range.clone());
-        parts.iter().for_each(|part| self.protect_anew(part));
+        let (shared, of_files): (Vec<_>, Vec<_>) =
+            self.absent_in(range).into_iter().partition(|part| part.shared_memory().is_some());
+        [&self.absent, &self.unfetched].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
+        self.absent.borrow_mut().extend(shared.iter().map(|part| part.start..part.end));
+        of_files.iter().for_each(|part| self.protect_anew(part));
         true
     }
 
-    /// Waits until the disk has given the absent pages of a range.
+    /// Opens the absent pages of a range for loads, and waits for those that the disk must give.
     pub(super) fn fetch(&self, range: &Range<usize>) -> Result<()> {
+        self.open_shared(range, false)?;
         for part in self.absent_in(range) {
-            if !file_pages::host_tells_of_loads() && (part.protection & PROT_EXEC != 0 || part.is_of_own_program()) {
-                let blocks = self.region_at(part.start).map(|it| it.clipped(&blocks_around(&(part.start..part.end))));
-                blocks.inspect(|it| _ = self.open_absent(&(it.start..it.end)));
-                continue;
-            }
-            part.file.iter().try_for_each(|file| vfs::fetch_mapped(file, &part.offsets()))?;
+            let wanted = part.start..part.end;
+            let unfetched = Vec::from_iter(self.unfetched.borrow().overlapping(&wanted).map(|it| common(it, &wanted)));
+            unfetched.iter().try_for_each(|run| self.fetch_from_disk(&part.clipped(run)))?;
             // Other threads may have changed the mapping meanwhile.
             let run = self.absent.borrow().get(&part.start).cloned();
             let Some(rest) = self.region_at(part.start).zip(run).map(|(region, run)| region.clipped(&run)) else {
                 continue;
             };
             let rest = if file_pages::host_tells_of_loads() { rest } else { rest.clipped(&blocks_around(range)) };
-            let Some(file) = &rest.file else { continue };
-            let cached = super::overlap(&vfs::cached_around(file, rest.offset_of(part.start)), &rest.offsets());
-            self.open_absent(&(rest.address_of(cached.start)..rest.address_of(cached.end)));
+            let fetched = Vec::from_iter(self.unfetched.borrow().gaps(&(rest.start..rest.end)));
+            fetched.iter().for_each(|run| _ = self.open_absent(run));
+        }
+        Ok(())
+    }
+
+    /// Afterwards neither these pages nor the cached ones around them need the disk.
+    fn fetch_from_disk(&self, part: &Region) -> Result<()> {
+        part.file.iter().try_for_each(|file| vfs::fetch_mapped(file, &part.offsets()))?;
+        let run = self.unfetched.borrow().get(&part.start).cloned();
+        if let Some(rest) = self.region_at(part.start).zip(run).map(|(region, run)| region.clipped(&run))
+            && let Some(file) = &rest.file
+            && let cached = super::overlap(&vfs::cached_around(file, rest.offset_of(part.start)), &rest.offsets())
+            && !cached.is_empty()
+        {
+            self.unfetched.borrow_mut().remove(rest.address_of(cached.start)..rest.address_of(cached.end));
         }
         Ok(())
     }
@@ -131,6 +162,12 @@ pub fn note_absent(fault: &Fault) -> Option<Fault> {
 pub fn pass_absent(fault: Fault) -> Option<Fault> {
     let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
     let run = space.absent.borrow().get(&page)?.clone();
+    if space.region_at(page)?.shared_memory().is_some() {
+        meter::leave_out(writes::FAULT_NS);
+        // A thread that is refused has been killed.
+        let _ = space.open_shared(&(page..page + PAGE), fault.error_code & fault::IS_WRITE != 0);
+        return None;
+    }
     let wanted = if space.absent.borrow().len() > MOST_RUNS { run } else { page..page + PAGE };
     let outcome = space.fetch(&wanted);
     // A first store is counted by itself.

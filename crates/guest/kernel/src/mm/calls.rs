@@ -280,7 +280,7 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             MADV_FREE if anonymous => space.discard(&part)?,
             MADV_REMOVE if !(anonymous || part.shared && part.may_write) => return Err(Errno::EACCES),
             MADV_REMOVE => match (&part.backing, &part.file) {
-                (Backing::Shared(memory), _) => space.discard(&part).map(|()| memory.discard(part.offsets()))?,
+                (Backing::Shared(memory), _) => space.discard(&part).map(|()| memory.remove(&part.offsets()))?,
                 (Backing::File(_), Some(file)) => vfs::punch_mapped(file, part.offsets())?,
                 _ => return Err(Errno::EINVAL),
             },

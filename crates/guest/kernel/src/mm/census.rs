@@ -8,7 +8,7 @@
 //! list and the faults since give a bound, which will do while it is near. A figure that is only shown can go by the host's total instead.
 
 use super::protection::{Access, allow_only};
-use super::{AddressSpace, Backing, Region, file_pages::HostCounts, overshoot::excused_bytes, window::SharedMemory};
+use super::{AddressSpace, Backing, Region, file_pages::HostCounts};
 use crate::{prelude::*, user::Sink};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_READ, PROT_WRITE};
@@ -75,8 +75,10 @@ pub(super) struct Census {
     private: RefCell<RangeMap<usize, Origin>>,
     /// Its private pages that have no name. As a rule they were only read, and are the page of zeroes.
     unnamed: RefCell<RangeSet<usize>>,
-    /// The pages of shared memory that it has been seen to use.
-    used: RefCell<RangeSet<usize>>,
+    /// Where it has had private pages since its last fork, as parent or child. A copy there adds nothing to its size.
+    forked: RefCell<RangeSet<usize>>,
+    /// The pages of [shared memory](super::shared) that it has used.
+    pub used: RefCell<RangeSet<usize>>,
     /// The [pages of files](super::file_pages) that it has been seen to use, and the host's counts at the last look.
     pub of_files: RefCell<RangeSet<usize>>,
     pub counts_at_loads: Cell<Option<HostCounts>>,
@@ -134,6 +136,7 @@ impl Default for Census {
             opened: RefCell::default(),
             private: RefCell::default(),
             unnamed: RefCell::default(),
+            forked: RefCell::default(),
             used: RefCell::default(),
             of_files: RefCell::default(),
             counts_at_loads: Cell::new(None),
@@ -227,7 +230,7 @@ impl Census {
         let mut private = self.private.borrow_mut();
         if !range.is_empty() {
             private.remove(range.clone());
-            self.unnamed.borrow_mut().remove(range.clone());
+            [&self.unnamed, &self.forked].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
         }
         if private.contains_key(&UNLISTED) {
             self.faults.set(None);
@@ -253,7 +256,7 @@ impl Census {
         };
         let runs: Vec<_> = private.overlapping(from).map(moved).collect();
         private.extend(runs);
-        [&self.opened, &self.unnamed, &self.used, &self.of_files]
+        [&self.opened, &self.unnamed, &self.forked, &self.used, &self.of_files]
             .into_iter()
             .for_each(|set| copy_within(set, from, to));
         self.era.set(new_era());
@@ -263,7 +266,17 @@ impl Census {
     pub fn fork(&self) -> Self {
         self.refresh(Precision::Exact);
         self.era.set(new_era());
-        Self { opened: self.opened.clone(), private: self.private.clone(), ..Self::default() }
+        self.forked.replace(self.private.borrow().iter().map(|(run, _)| run.clone()).collect());
+        Self {
+            opened: self.opened.clone(),
+            private: self.private.clone(),
+            forked: self.forked.clone(),
+            ..Self::default()
+        }
+    }
+
+    fn shared_bytes(&self) -> usize {
+        self.used.borrow().iter().map(Range::len).sum()
     }
 
     pub fn listed_bytes(&self) -> usize {
@@ -388,7 +401,8 @@ impl AddressSpace {
         Ok(own)
     }
 
-    /// Gives a new child the pages that were only read. The host hands them down only where its mapping has ever had
+    /// Gives a new child, or itself in a new copy of the member, the pages that were only read.
+    /// The host hands them down only where its mapping has ever had
     /// a written page, which depends on guards and snapshots. `mincore` and the depth of a stack would show that.
     pub(super) fn hand_down_zeroes(&self, child: &Self) {
         let runs = self.census.unnamed.borrow().iter().flat_map(|run| self.within(run)).collect::<Vec<_>>();
@@ -439,48 +453,28 @@ impl AddressSpace {
         self.unlisted_bytes(precision) + self.census.listed_bytes()
     }
 
-    /// Those and the shared memory and memory files that it uses, by which Linux chooses whom to kill.
-    pub fn used_bytes(&self) -> usize {
-        self.survey();
-        let shared_bytes = self.census.used.borrow().iter().map(Range::len).sum::<usize>();
-        let stored: Vec<_> = self.stored.borrow().iter().flat_map(|run| self.within(run)).collect();
-        let in_files = stored.iter().filter(|part| part.is_of_memory_file()).map(Region::bytes);
-        self.census.listed_bytes() + shared_bytes + in_files.sum::<usize>()
+    /// Those of them that have added to its size since its last fork.
+    pub fn new_private_bytes(&self) -> usize {
+        let forked_bytes = self.census.forked.borrow().iter().map(Range::len).sum();
+        self.private_bytes(Precision::Exact).saturating_sub(forked_bytes)
     }
 
-    /// The shared memory and files that it has used. A read may make the host map the pages around it too, so only the blocks
-    /// in which it has any page count, up to what the memory holds.
+    /// Its private pages, and the shared memory and memory files that it uses, by which Linux chooses whom to kill.
+    pub fn used_bytes(&self) -> usize {
+        self.survey();
+        let stored: Vec<_> = self.stored.borrow().iter().flat_map(|run| self.within(run)).collect();
+        let in_files = stored.iter().filter(|part| part.is_of_memory_file()).map(Region::bytes);
+        self.census.listed_bytes() + self.census.shared_bytes() + in_files.sum::<usize>()
+    }
+
+    /// The shared memory and files that it has used.
     pub(super) fn used_shared_bytes(&self) -> u64 {
-        let shared = |it: &Region| if let Backing::Shared(memory) = &it.backing { Some(memory.clone()) } else { None };
-        let regions = if self.has_shared_memory() { self.regions_where(|it| shared(it).is_some()) } else { Vec::new() };
-        if !regions.is_empty() {
-            self.visit(|| self.list_shared());
-        }
         let gained = self.census.gained.get();
         if !gained.is_some_and(|it| it.has_loads) {
             self.list_loads(Precision::Estimate);
             self.census.gained.set(gained.map(|it| Gained { has_loads: true, ..it }).filter(|_| !self.is_entered()));
         }
-        let used_in = |region: &Region| {
-            let blocks = self.used_blocks_of(region);
-            Some(shared(region)?.bytes_in(region.offsets()).min(blocks.iter().map(|run| run.len() as u64).sum()))
-        };
-        regions.iter().filter_map(used_in).sum::<u64>() + self.uncopied_bytes_in(&(0..GUEST_END)) as u64
-    }
-
-    /// The blocks of a region of shared memory in which it has been seen to use a page.
-    pub(super) fn used_blocks_of(&self, region: &Region) -> RangeSet<usize> {
-        let range = region.start..region.end;
-        self.census.used.borrow().overlapping(&range).map(|run| common(&blocks_around(run), &range)).collect()
-    }
-
-    pub(super) fn list_shared(&self) {
-        self.census.forget_count_if_copied();
-        let shared = self.regions_where(|it| matches!(it.backing, Backing::Shared(_)));
-        for part in shared.iter().filter_map(|it| parts_to_list(it.start..it.end)).flatten() {
-            let mut used = self.census.used.borrow_mut();
-            pages::list(part, |run, state| used.extend((state != State::Absent).then_some(run)));
-        }
+        (self.census.shared_bytes() + self.uncopied_bytes_in(&(0..GUEST_END))) as u64
     }
 
     /// Learns all that the host will not tell after a fork of the member.
@@ -491,19 +485,16 @@ impl AddressSpace {
         }
         self.visit(|| {
             census.refresh(Precision::Exact);
-            self.list_shared();
             self.list_loads(Precision::Exact);
         });
         census.is_surveyed.set(!self.is_entered());
     }
 }
 
-/// What some spaces hold together: each private page once, and all the shared memory that any of them maps a part of,
-/// less any [overshoot](super::overshoot).
+/// The private pages that some spaces hold together, each once.
 pub fn held_bytes(spaces: impl Iterator<Item = Rc<AddressSpace>>, precision: Precision) -> u64 {
     let spaces: BTreeMap<_, _> = spaces.map(|space| (Rc::as_ptr(&space), space)).collect();
-    let (mut runs, shared) = (Vec::new(), shared_memories(spaces.values()));
-    let mut bytes = 0;
+    let (mut runs, mut bytes) = (Vec::new(), 0);
     for space in spaces.values() {
         bytes += space.unlisted_bytes(precision);
         for (run, origin) in space.census.private.borrow().iter() {
@@ -516,25 +507,5 @@ pub fn held_bytes(spaces: impl Iterator<Item = Rc<AddressSpace>>, precision: Pre
         }
     }
     let names: RangeSet<_> = runs.into_iter().map(|(era, run)| (era, run.start)..(era, run.end)).collect();
-    bytes += names.iter().map(|run| run.end.1 - run.start.1).sum::<usize>();
-    let has_overshoot = shared.iter().any(|memory| memory.overshoot_bytes.get() > 0);
-    let excused_bytes = if has_overshoot { excused_bytes(&Vec::from_iter(spaces.into_values())) } else { 0 };
-    bytes as u64 + shared.iter().map(|memory| memory.bytes()).sum::<u64>() - excused_bytes
-}
-
-/// All the shared memory that any of some spaces maps a part of, with any overshoot.
-pub fn shared_bytes(spaces: &[Rc<AddressSpace>]) -> u64 {
-    shared_memories(spaces.iter()).iter().map(|memory| memory.bytes()).sum()
-}
-
-fn shared_memories<'a>(spaces: impl Iterator<Item = &'a Rc<AddressSpace>>) -> Vec<Rc<SharedMemory>> {
-    let mut shared = BTreeMap::new();
-    for space in spaces.filter(|space| space.has_shared_memory()) {
-        for region in space.regions.borrow().iter() {
-            if let Backing::Shared(memory) = &region.backing {
-                shared.insert(Rc::as_ptr(memory), memory.clone());
-            }
-        }
-    }
-    shared.into_values().collect()
+    (bytes + names.iter().map(|run| run.end.1 - run.start.1).sum::<usize>()) as u64
 }

@@ -1,10 +1,8 @@
 //! What the agent has a parked member do about its memory. No program can tell.
 
-use super::{Precision, layers, snapshot, space};
-use crate::{machine, process, sched};
-use core::sync::atomic::Ordering;
+use super::{layers, snapshot, space};
+use crate::sched;
 use lockstep_device::Phase;
-use lockstep_platform::turn::device;
 
 /// Gives the phase to answer with.
 #[cold]
@@ -13,16 +11,15 @@ pub fn do_chore(chore: Phase) -> Phase {
         let (before, mut answer) = (space::in_view(), Phase::Usual);
         match chore {
             Phase::Freeze if layers::freeze_store() => answer = Phase::Frozen,
-            Phase::Count => {
-                let held_bytes = Precision::exact_past(machine::boot().memory_bytes, process::member_bytes);
-                device().held_bytes.store(held_bytes, Ordering::Relaxed);
-            }
             Phase::Survey => space::spaces().iter().for_each(|space| {
                 space.join_pieces();
                 space.survey();
             }),
             Phase::Reclaim => layers::reclaim_holes(),
-            Phase::Remap => space::remap_shared(),
+            Phase::Remap => {
+                space::remap_shared();
+                space::spaces().iter().for_each(|space| space.hand_down_zeroes(space));
+            }
             Phase::Save if snapshot::save(before.clone()).is_err() => answer = Phase::NotSaved,
             Phase::Restore => snapshot::restore(),
             _ => {}

@@ -147,6 +147,7 @@ pub fn admit_stores(range: Range<usize>) -> bool {
     let mut changed = space.region_at(page).is_none() && space.grow_down_to(page).is_ok();
     changed |= space.unfold(&range);
     changed |= space.open_absent(&(page..page_ceil(range.end)));
+    changed |= space.open_shared(&(page..page_ceil(range.end)), true).unwrap_or(true);
     changed |= space.unguard(&(page..page_ceil(range.end)));
     space.sparing(&range, || {
         while let Some(region) = space.region_at(page).filter(|region| page < range.end && region.is_writable()) {
@@ -176,7 +177,11 @@ pub fn admitting_loads(range: Range<usize>, load: &mut dyn FnMut() -> Result) ->
 #[cold]
 pub fn admitting_offered_loads(range: Range<usize>, load: &mut dyn FnMut() -> Result) -> Option<Result> {
     let outcome = admitting_loads(range.clone(), load)?;
-    in_view()?.note_loads_by_call(&(range.start..range.start + outcome.unwrap_or(0)));
+    let (space, taken) = (in_view()?, range.start..range.start + outcome.unwrap_or(0));
+    space.note_loads_by_call(&taken);
+    if !taken.is_empty() {
+        space.charge_loads_by_call(&(page_floor(taken.start)..page_ceil(taken.end)));
+    }
     Some(outcome)
 }
 

@@ -79,7 +79,7 @@ impl AddressSpace {
     /// A call has read a range for its program. That opens no absent page.
     pub(super) fn note_loads_by_call(&self, range: &Range<usize>) {
         if !host_tells_of_loads() && !range.is_empty() {
-            let read = self.absent_in(range).into_iter().filter_map(|part| {
+            let read = self.absent_in(range).into_iter().filter(|part| part.extent().is_some()).filter_map(|part| {
                 Some(common(&blocks_around(&(part.start..part.end)), &self.region_at(part.start)?.backed()))
             });
             self.census.of_files.borrow_mut().extend(read);

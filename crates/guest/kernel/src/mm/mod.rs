@@ -14,7 +14,6 @@ mod generated;
 mod layers;
 mod limits;
 mod locking;
-mod overshoot;
 pub mod patch;
 mod peak;
 mod protection;
@@ -23,6 +22,7 @@ mod rebuilding;
 mod region;
 mod residency;
 mod seals;
+mod shared;
 mod snapshot;
 mod space;
 mod stack;
@@ -34,7 +34,7 @@ mod wires;
 mod writes;
 
 pub use absent::{AT_ABSENT, note_absent, pass_absent};
-pub use census::{Precision, held_bytes, shared_bytes};
+pub use census::{Precision, held_bytes};
 pub use chores::do_chore;
 pub use extent::{Extent, overlap, parts};
 pub use fault::{
@@ -43,7 +43,6 @@ pub use fault::{
 };
 pub use generated::close_opened_code;
 pub use limits::{commit_limit_bytes, committed_bytes, is_past_all_memory};
-pub use overshoot::excuse_overshoot;
 pub use peak::Peak;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};

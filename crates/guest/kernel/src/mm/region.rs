@@ -1,6 +1,6 @@
 //! The kernel's record of what is mapped where.
 
-use super::{Extent, overlap, window::SharedMemory};
+use super::{Extent, overlap, shared::SharedMemory};
 use crate::{file::OpenFile, prelude::*, sched};
 use alloc::collections::BTreeSet;
 use core::ops::Range;

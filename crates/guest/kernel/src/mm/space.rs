@@ -8,8 +8,8 @@ use super::{
     generated::Generated,
     page_ceil,
     region::{Regions, Wishes},
+    shared::SharedMemory,
     view,
-    window::SharedMemory,
     wires::Wires,
     writes::{self, Writes},
 };
@@ -122,8 +122,12 @@ pub struct AddressSpace {
     pub(super) folded_views: RefCell<RangeSet<usize>>,
     /// The ranges that may not be folded just now.
     pub(super) spared: RefCell<Vec<Range<usize>>>,
-    /// The pages that [wait for the disk](super::absent).
+    /// The pages at which [the first use is a fault](super::absent).
     pub(super) absent: RefCell<RangeSet<usize>>,
+    /// Those of them that may need the disk.
+    pub(super) unfetched: RefCell<RangeSet<usize>>,
+    /// How many runs of [shared memory](super::shared) it has opened, since all of that was last absent.
+    pub(super) shared_runs: Cell<usize>,
     /// What a replay has [borrowed](Self::lend) for its own code.
     pub(super) lent: RefCell<RangeSet<usize>>,
     pub(super) wires: RefCell<Wires>,
@@ -161,6 +165,7 @@ impl AddressSpace {
         let child = Self::register(self.host.fork()?, regions, heap, writes, census, self.generated.clone());
         child.wires.replace(self.wires.borrow().clone());
         child.absent.replace(self.absent.borrow().clone());
+        child.unfetched.replace(self.unfetched.borrow().clone());
         child.counter.become_like(&self.counter);
         child.counted_calls.replace(self.counted_calls.borrow().clone());
         child.folded_views.replace(self.folded_views.borrow().clone());
@@ -175,6 +180,7 @@ impl AddressSpace {
         child.cuts.replace(self.cuts.borrow().clone());
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
+        self.regions.borrow().iter().for_each(|region| child.close_shared(region));
         self.hand_down_zeroes(&child);
         // These two are done here, since on the host they would also apply to a fork of the whole member.
         let special = |region: &&Region| region.wishes.omit_on_fork || region.wishes.wipe_on_fork;
@@ -185,7 +191,7 @@ impl AddressSpace {
             })?;
         }
         for region in child.regions_where(Region::are_loads_trapped) {
-            child.visit(|| child.close_again(&region));
+            child.visit(|| child.close_inherited(&region));
         }
         child.peak.raise(child.census.listed_bytes() as u64);
         Ok(child)
@@ -200,6 +206,7 @@ impl AddressSpace {
         self.counted_calls.take();
         self.unused_stack.take();
         self.openings.set(0);
+        self.shared_runs.set(0);
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END)?;
         self.host.start_afresh();
@@ -241,6 +248,8 @@ impl AddressSpace {
             folded_views: RefCell::default(),
             spared: RefCell::default(),
             absent: RefCell::default(),
+            unfetched: RefCell::default(),
+            shared_runs: Cell::new(0),
             lent: RefCell::default(),
             wires: RefCell::default(),
             generated,
@@ -395,7 +404,7 @@ impl AddressSpace {
         self.counter.note_mapped(&region);
         match region.extent().filter(|_| !was_absent && self.shows_already(&region)) {
             Some(extent) => view::present_again(self, extent, &region).map(|()| self.record(region))?,
-            None => self.install(region)?,
+            None => self.install(region.clone()).map(|()| self.close_shared(&region))?,
         }
         Ok(start)
     }
@@ -460,7 +469,9 @@ impl AddressSpace {
             self.forget_wires(range);
             self.generated.forget(range);
             self.note_unfolded(range);
-            [&self.stored, &self.absent].into_iter().for_each(|set| set.borrow_mut().remove(range.clone()));
+            [&self.stored, &self.absent, &self.unfetched]
+                .into_iter()
+                .for_each(|set| set.borrow_mut().remove(range.clone()));
         }
     }
 
@@ -468,7 +479,9 @@ impl AddressSpace {
     pub(super) fn note_moved(&self, from: &Range<usize>, to: usize) {
         self.census.note_moved(from, to);
         self.generated.note_moved(from, to);
-        [&self.stored, &self.cuts, &self.absent].into_iter().for_each(|set| census::copy_within(set, from, to));
+        [&self.stored, &self.cuts, &self.absent, &self.unfetched]
+            .into_iter()
+            .for_each(|set| census::copy_within(set, from, to));
     }
 
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {

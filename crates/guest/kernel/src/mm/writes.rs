@@ -134,7 +134,7 @@ impl AddressSpace {
                     open.for_each(|run| add(&overlap(run, &(0..extent.mappable_bytes()))));
                 }
                 Backing::File(extent) => add(&(0..extent.mappable_bytes())),
-                Backing::Shared(memory) => add(&(0..memory.size)),
+                Backing::Shared(_) => self.open_parts(region).iter().for_each(add),
                 Backing::Zero => add(&region.offsets()),
             }
         }

@@ -6,7 +6,7 @@ use crate::{
     futex, io, ipc,
     ns::{self, PidNamespace},
     prelude::*,
-    sched::{Events, NEVER},
+    sched::{Events, NEVER, Subscription},
     signal::{self, Info},
     vfs,
 };
@@ -98,6 +98,7 @@ pub(super) fn end_thread(thread: &Thread) {
         && process.threads.borrow().is_empty()
     {
         ipc::undo_changes(&thread.namespaces().ipc, process);
+        crate::cgroup::memory::note_end(thread);
         end_process(process, status);
     }
     // A zombie keeps no key or namespace alive.
@@ -214,6 +215,11 @@ impl Process {
     pub fn ends_by(&self, deadline_ns: u64) -> bool {
         let has_ended = || self.threads.borrow().is_empty().then_some(()).ok_or(Errno::EAGAIN);
         self.endings.retry(Events::IN, deadline_ns, has_ended).is_ok()
+    }
+
+    /// Wakes the running task whenever one of its threads has ended.
+    pub fn subscribe_to_endings(&self) -> Subscription {
+        self.endings.subscribe_current(Events::IN)
     }
 
     pub fn wait_for_end(&self) {

@@ -54,6 +54,10 @@ impl Thread {
         outcome
     }
 
+    pub fn is_in_call(&self) -> bool {
+        self.stage.get() != Stage::Outside
+    }
+
     /// Lets the running thread halt where it is from now on, and waits out any halt that is due.
     pub(super) fn leave_call(&self) {
         if self.stage.take() != Stage::Leaving {

@@ -1,6 +1,6 @@
 //! How much memory a process uses.
 
-use super::{Process, all};
+use super::Process;
 use crate::{
     machine,
     mm::{self, Precision},
@@ -36,21 +36,14 @@ impl Resident {
     }
 }
 
-/// What some processes hold together. This leaves no trace.
+/// The private pages that some processes hold together. This leaves no trace.
 pub fn total_bytes(processes: &[Rc<Process>], precision: Precision) -> u64 {
     mm::held_bytes(processes.iter().filter_map(|process| process.space()), precision)
 }
 
-/// What counts against the member's `memory`. A process that is dying has as good as given its own back. This leaves no trace.
-pub fn member_bytes(precision: Precision) -> u64 {
-    let mut living = all();
-    living.retain(|process| process.is_alive());
-    total_bytes(&living, precision) + system::buffered_bytes() as u64 + kernel_excess_bytes()
-}
-
 /// What programs have made the kernel hold beyond what it may have for nothing. Each 4 KiB of a cap allows an inode, which
 /// takes under 2 KiB.
-pub(super) fn kernel_excess_bytes() -> u64 {
+pub fn kernel_excess_bytes() -> u64 {
     let boot = machine::boot();
     let free_bytes = KERNEL_BYTES + (boot.disk_bytes + boot.memory_bytes) / 2 + system::buffered_bytes() as u64;
     (lockstep_platform::heap_bytes() as u64).saturating_sub(free_bytes)

@@ -36,12 +36,12 @@ pub use groups::{in_group, is_orphaned};
 pub use inspect::{offer_to_tracer, open_files};
 pub use launch::{Launch, kill_all, kill_session, launch};
 pub use loader::Program;
-pub use memory::{member_bytes, shown, total_bytes};
+pub use memory::{kernel_excess_bytes, shown, total_bytes};
 pub use model::{
     MAX_THREADS, Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current,
 };
 pub use notices::report_crash;
-pub use oom::{choose_victim, kill_largest};
+pub use oom::{choose_victim, notice_of_kill};
 pub use pidfd::{process_of_pidfd, process_to_signal};
 pub use usage::{CpuClock, TICK_NS, cpu_clock_ns};
 

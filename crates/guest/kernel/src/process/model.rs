@@ -261,6 +261,7 @@ pub struct Thread {
     pub seccomp: RefCell<Seccomp>,
     pub keyrings: RefCell<Keyrings>,
     pub futex: FutexState,
+    pub memory_delay: crate::cgroup::memory::Delay,
     /// Borrowed while the program runs.
     pub context: RefCell<UserContext>,
     /// It will not return to its program.
@@ -305,6 +306,7 @@ impl Thread {
                 seccomp: RefCell::default(),
                 keyrings: RefCell::default(),
                 futex: FutexState::default(),
+                memory_delay: Default::default(),
                 context: from.context.into(),
                 ending: Cell::new(false),
                 stage: Cell::default(),

@@ -1,10 +1,8 @@
 //! Choosing a process to kill when memory runs out.
 
-use super::{Process, all, memory::kernel_excess_bytes, shown};
-use crate::{cgroup, machine, prelude::*};
-use core::sync::atomic::Ordering;
+use super::{Process, kernel_excess_bytes, shown};
+use crate::{machine, prelude::*};
 use linux_raw_sys::general::CAP_SYS_RESOURCE;
-use lockstep_platform::turn::device;
 
 /// The adjustment that exempts a process. Each step is a thousandth of the memory that ran out.
 const EXEMPT: i64 = -1000;
@@ -16,9 +14,6 @@ pub struct Adjustment {
     /// The least that may be set without privilege.
     floor: i64,
 }
-
-/// How a process's memory is measured.
-type Measure = fn(&Process) -> usize;
 
 impl Process {
     pub fn may_be_killed_for_memory(&self) -> bool {
@@ -58,35 +53,30 @@ impl Process {
     }
 }
 
-/// The one that Linux would kill when these have run out of this much memory, and what it uses.
-pub fn choose_victim(among: &[Rc<Process>], out_of_bytes: u64, measure: Measure) -> Option<(usize, Rc<Process>)> {
+/// The one that Linux would kill when these have run out of this much memory.
+pub fn choose_victim(
+    among: &[Rc<Process>],
+    out_of_bytes: u64,
+    size: impl Fn(&Process) -> usize,
+) -> Option<Rc<Process>> {
     let candidates = among.iter().filter(|process| process.may_be_killed_for_memory());
-    let measured = candidates.map(|process| (measure(process), process.clone()));
-    measured.max_by_key(|(bytes, process)| process.badness(*bytes, out_of_bytes))
+    candidates.max_by_key(|process| process.badness(size(process), out_of_bytes)).cloned()
 }
 
-/// The member is over its memory. Kills a process, with a notice.
-pub fn kill_largest() {
-    let (processes, memory_bytes) = (all(), machine::boot().memory_bytes);
-    let size = |process: &Process| shown(|_| process.used_bytes() as u64) as usize;
-    // Linux would panic if all were exempt. The host needs its memory back regardless.
-    let any = || processes.iter().find(|process| process.is_alive()).map(|it| (size(it), it.clone()));
-    if let Some((bytes, victim)) = choose_victim(&processes, memory_bytes, size).or_else(any) {
-        let buffers = match crate::system::buffered_bytes() >> 20 {
-            0 => String::new(),
-            mebibytes => format!(", beside {mebibytes} MiB in pipes and sockets"),
-        };
-        let kernel = match shown(|_| kernel_excess_bytes() >> 20) {
-            0 => String::new(),
-            mebibytes => format!(", with the kernel's own tables {mebibytes} MiB past their share"),
-        };
-        machine::notice(&format!(
-            "out of memory: {} was killed while using {} MiB{buffers}{kernel}; raise the member's `memory`, which is {} MiB",
-            victim.describe(),
-            bytes >> 20,
-            memory_bytes >> 20,
-        ));
-        cgroup::root().kill_for_memory(&victim);
-        cgroup::root().excuse_overshoot(&victim, device().grown_bytes.swap(0, Ordering::Relaxed));
-    }
+/// For a process that is about to be killed because the member is over its memory.
+pub fn notice_of_kill(victim: &Process) -> String {
+    let buffers = match crate::system::buffered_bytes() >> 20 {
+        0 => String::new(),
+        mebibytes => format!(", beside {mebibytes} MiB in pipes and sockets"),
+    };
+    let kernel = match shown(|_| kernel_excess_bytes().div_ceil(1 << 20)) {
+        0 => String::new(),
+        mebibytes => format!(", with the kernel's own tables {mebibytes} MiB past their share"),
+    };
+    format!(
+        "out of memory: {} was killed while using {} MiB{buffers}{kernel}; raise the member's `memory`, which is {} MiB",
+        victim.describe(),
+        shown(|_| victim.used_bytes() as u64) >> 20,
+        machine::boot().memory_bytes >> 20,
+    )
 }

@@ -35,6 +35,7 @@ pub(super) fn run(thread: &Thread) {
         if task.is_interrupted() {
             continue;
         }
+        let slice_ended_ns = task.slice_ended_ns.get();
         // A call that no handler has ended goes on without the program running, so none can come between unseen.
         let event = if unfinished.take().is_some() {
             sched::preempt_point();
@@ -43,11 +44,12 @@ pub(super) fn run(thread: &Thread) {
             thread.first_deadline_ns.set(None);
             trap::run(thread)
         };
-        if !matches!(event, Event::Reading) {
-            cgroup::enforce(thread);
-        }
+        // A reading at which a slice ends traps in every run.
+        let is_judged = !matches!(event, Event::Reading) || task.slice_ended_ns.get() != slice_ended_ns;
+        let is_delayed = is_judged && !cgroup::memory::enforce(thread);
         match event {
             _ if thread.is_ending() => {}
+            Event::Call if is_delayed => unfinished = Some(Errno::ERESTARTNOINTR),
             Event::Call => {
                 let mut context = thread.context.borrow_mut();
                 let &mut Registers { rax: number, rdi, rsi, rdx, r10, r8, r9, .. } = context.registers();
@@ -64,7 +66,6 @@ pub(super) fn run(thread: &Thread) {
                 };
                 thread.context.borrow_mut().registers().rax = value;
                 cgroup::memory::measure_shrunk_groups();
-                cgroup::enforce_after_call(thread);
             }
             Event::Fault(fault) => signal::raise_fault(thread, fault),
             Event::Interrupted | Event::Reading => {}

@@ -52,7 +52,6 @@ const MOST_ROUNDS_PER_NS: u64 = 8;
 
 /// The thread whose leg is under way.
 static UNSETTLED: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
-static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// What a thread's earlier bursts have shown.
 #[derive(Default)]
@@ -175,7 +174,7 @@ pub(super) fn end_leg(program: Program, leg: &Leg, trap: Option<Trap>, paid_ns: 
         cpu::end_run();
     }
     let Some((spin, spare_ns)) = leg.wait.as_ref().filter(|_| trap.is_none()) else { return ended };
-    cgroup::enforce_in_burst(thread);
+    cgroup::memory::enforce_in_burst(thread);
     let waited = spinning::wait(program, spin, *spare_ns);
     thread.task.habits.spins.note(spin, *spare_ns, !matches!(waited, Ok(false)));
     waited.map_or_else(|trap| end(thread, trap, false), |_| ended)
@@ -239,7 +238,7 @@ pub(super) fn run_long(program: Program) -> End {
                 "{name} has computed for 5 s with no call, so it is charged from here on, and the seed may not name the run"
             ));
         }
-        let is_charged = !charge::is_free() || habits.is_endless.get() || IS_HURRIED.get();
+        let is_charged = !charge::is_free() || habits.is_endless.get() || cgroup::memory::is_far_past_cap(thread);
         if is_charged && used_ns >= charge::unthrottled(LONG_NS) && !measured::is_following() {
             return Recording { program, leg: Leg { used_ns, ..Leg::default() } }.run();
         }
@@ -268,7 +267,7 @@ pub(super) fn settle_now(program: Program, used_ns: u64) -> End {
 fn progress(thread: &Thread, charge_ns: u64) {
     thread.task.charge_ns.update(|total| total + charge_ns);
     measured::set_steps(measured::step() + 1, 0);
-    cgroup::enforce_in_burst(thread);
+    cgroup::memory::enforce_in_burst(thread);
     pay_charge(&thread.task);
 }
 
@@ -470,9 +469,4 @@ pub(super) fn settle_for(task: &Rc<Task>) {
     if UNSETTLED.borrow().as_ref().is_some_and(|other| !Rc::ptr_eq(other, task)) {
         settle();
     }
-}
-
-/// Makes a burst move the clock at once even with free computing, since its member is about to lose a process.
-pub fn hurry(is_hurried: bool) {
-    IS_HURRIED.set(is_hurried);
 }

@@ -471,8 +471,12 @@ pub(super) fn resumes() -> u64 {
 #[inline]
 pub(super) fn resume(task: &Rc<Task>) {
     CPUS.resumes.update(|count| count + 1);
+    if let Some(last) = CPUS.last.replace(Rc::downgrade(task)).upgrade()
+        && !last.shares_space_with(task)
+    {
+        cgroup::memory::note_switch(&last);
+    }
     CPUS.current.replace(Some(task.clone()));
-    CPUS.last.replace(Rc::downgrade(task));
     task.enter_space();
     charge::note_resumed(task);
     clock::note_rescheduled();

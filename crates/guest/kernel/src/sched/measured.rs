@@ -72,7 +72,7 @@ pub(super) fn set_steps(step: u64, free_steps: u64) {
 }
 
 #[inline]
-pub(super) fn is_following() -> bool {
+pub fn is_following() -> bool {
     LOG.is_following.get()
 }
 

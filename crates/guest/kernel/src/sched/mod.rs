@@ -19,7 +19,7 @@ pub mod timer;
 mod wait;
 
 pub use account::accounts;
-pub use burst::{End as BurstEnd, hurry, run as run_burst, settle};
+pub use burst::{End as BurstEnd, run as run_burst, settle};
 pub use charge::{
     book_laps, note_timer_met, off_the_clock, off_the_clock_if_many, put_off_charge, resume_charge, start_charging,
     throttle, unthrottled,
@@ -30,7 +30,7 @@ pub use cpu::{likely_next, note_woken, paid_by_ns, pay, run, run_killed, run_ser
 pub use exposure::note_futex_wait;
 pub use lockstep_device::NEVER;
 pub use lockstep_policy::{BadList, CpuSet, queue::SLICE_NS, shares::Rivals};
-pub use measured::{add_to_follow, follow_loosely, measure_afresh, measured, sighted, take_measurements};
+pub use measured::{add_to_follow, follow_loosely, is_following, measure_afresh, measured, sighted, take_measurements};
 pub use task::{TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, spawn};
 pub use task::{pay_charge, preempt_point, sleep_out_slack, spend, yield_now};
 pub use timer::Timer;

@@ -75,7 +75,7 @@ pub struct Task {
     pub(super) woken_by: Cell<Option<Waker>>,
     pub(super) claim: Claim<Self>,
     pub(super) cpu_ns: Cell<u64>,
-    pub(super) slice_ended_ns: Cell<u64>,
+    pub slice_ended_ns: Cell<u64>,
     /// What is left of a fixed cost, which it pays whatever happens.
     pub(super) cost_ns: Cell<u64>,
     /// What is left of its charge for computing, which a signal interrupts.
@@ -204,6 +204,11 @@ impl Task {
         self.space.borrow().clone()
     }
 
+    #[inline]
+    pub(super) fn shares_space_with(&self, other: &Self) -> bool {
+        self.space.borrow().as_ref().map(Rc::as_ptr) == other.space.borrow().as_ref().map(Rc::as_ptr)
+    }
+
     /// Moves the task to another address space, at once if it is the one running.
     pub fn set_space(self: &Rc<Self>, space: Option<Rc<AddressSpace>>) {
         if let Some(left_by_all) = self.space.borrow().as_ref().filter(|old| Rc::strong_count(old) == 1) {
@@ -297,6 +302,7 @@ impl shares::Group<Task> for Cgroup {
 /// Sleeps until woken, interrupted, or the clock reads `deadline_ns`, which may be [`NEVER`](super::NEVER).
 pub fn block(deadline_ns: u64) -> Woken {
     let task = cpu::current();
+    task.owner::<Thread>().inspect(|thread| cgroup::memory::enforce_before_blocking(thread));
     if task.is_interrupted() {
         return Woken::Interrupted;
     }

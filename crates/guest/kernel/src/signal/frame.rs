@@ -105,6 +105,7 @@ pub(super) fn push(thread: &Thread, info: &Info, action: &Action, mask: SignalSe
     let [error_code, trap_number, fault_address] =
         fault.map_or([0; 3], |it| [it.error_code, it.trap_number, it.address]);
     crate::sched::note_timer_met();
+    thread.memory_delay.put_off();
     let put_off_ns = crate::sched::put_off_charge(&thread.task);
     let context = Context {
         flags: CONTEXT_FLAGS,
@@ -164,6 +165,7 @@ fn pop(thread: &Thread) -> Result<u64> {
     {
         crate::sched::resume_charge(&thread.task, put_off_ns);
     }
+    thread.memory_delay.resume();
     let _ = set_alt_stack(thread, context.stack, context.registers.rsp);
     Ok(context.registers.rax)
 }

@@ -178,9 +178,10 @@ impl Handle {
         if may_wait {
             durability::await_room(from.remaining())?;
         }
-        let path = self.path.current()?;
-        let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
-        let room = size_limit(start.saturating_add(1))? - start;
+        let start = || if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
+        let fitting = file.make_room(|| start()..start().saturating_add(from.remaining() as u64), from.is_user());
+        let (path, start) = (self.path.current()?, start());
+        let room = (size_limit(start.saturating_add(1))? - start).min(fitting.unwrap_or(u64::MAX));
         let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;
         let size = file.size();
         let written = file.write(self.inode(), start, room.try_into().unwrap_or(usize::MAX), from)?;

@@ -42,7 +42,9 @@ pub const PROC: Table = Table(&[
 
 /// What is left of the member's memory.
 pub fn free_memory_bytes() -> u64 {
-    Quota::memory().free_bytes().saturating_sub(process::shown(process::member_bytes))
+    Quota::memory()
+        .free_bytes()
+        .saturating_sub(process::shown(|precision| crate::cgroup::root().counted_bytes(precision)))
 }
 
 fn memory_info() -> String {

@@ -10,11 +10,10 @@ use super::{
     unflushed::Fate,
 };
 use crate::{
-    cgroup::{self, memory::FileCharge},
+    cgroup::memory::{self, Charge, Kind, Request},
     machine,
     mm::{Backing, Extent, overlap, pages_around, pages_inside},
     prelude::*,
-    process,
     vfs::{Storage, shared},
 };
 use core::ops::Range;
@@ -37,7 +36,7 @@ pub struct Regular {
     quota: Rc<Quota>,
     charged_bytes: Cell<u64>,
     /// `None` on a disk, whose pages Linux could reclaim.
-    in_memory: Option<FileCharge>,
+    in_memory: Option<Charge>,
     /// Only the journal holds it, so it does not count against the cap.
     is_removed: Cell<bool>,
     /// If it was cut to nothing since it was last closed, how many power losses came before that.
@@ -70,7 +69,7 @@ impl Regular {
             allocated: RefCell::default(),
             quota: volume.quota.clone(),
             charged_bytes: Cell::new(0),
-            in_memory: (volume.kind.storage == Storage::Memory).then(FileCharge::default),
+            in_memory: (volume.kind.storage == Storage::Memory).then(|| Charge::new(Kind::File)),
             is_removed: Cell::new(false),
             emptied_after: Cell::new(None),
             holders: Cell::new(0),
@@ -117,6 +116,22 @@ impl Regular {
 
     pub fn next_data(&self, offset: u64) -> Option<Range<u64>> {
         self.extent.next_data(offset)
+    }
+
+    /// Comes before a range of a file in memory is given pages, and kills until the running thread's limits have room for them.
+    /// If that kills the thread itself, it gives how much of the range fits. The range is asked for again after a wait.
+    pub fn make_room(&self, range: impl Fn() -> Range<u64>, may_wait: bool) -> Option<u64> {
+        let charge = self.in_memory.as_ref()?;
+        let pages = || pages_around(&overlap(&range(), &(0..Extent::BYTES)));
+        let bytes = &|| charge.missing_bytes(&pages()).min(self.quota.free_bytes());
+        let room_bytes =
+            memory::make_room(Request { kind: Kind::File, offset: range().start, bytes, may_wait }).err()?;
+        let mut left_bytes = room_bytes - room_bytes % PAGE as u64;
+        let end = charge.gaps(&pages()).into_iter().find_map(|gap| match left_bytes.checked_sub(gap.end - gap.start) {
+            Some(rest) => (left_bytes = rest, None).1,
+            None => Some(gap.start + left_bytes),
+        });
+        Some(end.unwrap_or(range().end).saturating_sub(range().start))
     }
 
     /// Writes up to `most` bytes, or as many as the disk has room for.
@@ -173,6 +188,9 @@ impl Regular {
         let wanted = self.extent.pages_to_open(page);
         let is_reserved = self.unreserved_bytes(&wanted) <= self.quota.free_bytes();
         let pages = if is_reserved { wanted } else { page..page + PAGE as u64 };
+        if self.make_room(|| pages.clone(), false).is_some() {
+            return Err(Errno::EINTR);
+        }
         self.reserve(&pages)?;
         if durability::prepare(inode) {
             self.cache.note_change(&self.extent, &pages);
@@ -201,13 +219,7 @@ impl Regular {
     /// Sets room aside without using memory for it.
     pub fn allocate(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
         self.refuse_if_sealed(0, range.end)?;
-        let gaps = Vec::from_iter(self.allocated.borrow().gaps(&pages_around(&range)));
         self.reserve(&range)?;
-        if self.in_memory.is_some() && process::try_current().is_some_and(|thread| cgroup::dies_of_allocation(&thread))
-        {
-            gaps.into_iter().for_each(|gap| self.release(gap));
-            return Err(Errno::EINTR);
-        }
         self.preallocated_to.update(|end| if range.start <= end { end.max(range.end) } else { end });
         if keep_size || range.end <= self.size() { Ok(()) } else { self.reshape(inode, 0..0, Some(range.end)) }
     }
@@ -332,7 +344,7 @@ impl Regular {
         if new_bytes > 0 {
             self.quota.charge(new_bytes, || self.lacks_blocks(range))?;
             self.charged_bytes.update(|charged| charged + new_bytes);
-            self.in_memory.iter().for_each(|charge| charge.set(self.charged_bytes.get()));
+            self.in_memory.iter().for_each(|charge| charge.add(&pages_around(range)));
             self.allocated.borrow_mut().insert(pages_around(range));
         }
         Ok(())
@@ -351,6 +363,7 @@ impl Regular {
         let pages = pages_inside(&range);
         if !pages.is_empty() {
             self.preallocated_to.update(|end| end.min(pages.start));
+            self.in_memory.iter().for_each(|charge| charge.remove(&pages));
             self.allocated.borrow_mut().remove(pages);
             self.recount();
         }
@@ -358,7 +371,6 @@ impl Regular {
 
     fn recount(&self) {
         self.charge(self.allocated.borrow().iter().map(|pages| pages.end - pages.start).sum());
-        self.in_memory.iter().for_each(|charge| charge.set(self.charged_bytes.get()));
     }
 
     fn charge(&self, bytes: u64) {

@@ -130,7 +130,6 @@ impl Books {
             }
             FromGuest::Module { name, edges, is_native } => member.coverage.add_module(name, edges, is_native),
             FromGuest::Hits { at_ns, drawn_ns, bytes } => member.coverage.add_hits([at_ns, drawn_ns], bytes),
-            FromGuest::Buffers { bytes } => member.activity.buffered_bytes = bytes,
             FromGuest::Found(found) => self.world.hear_found(slot, found),
             FromGuest::ReachedTest { id } => self.world.hear_reached_test(slot, id),
             FromGuest::DiskUsed { at_ns, request, is_shared } => {

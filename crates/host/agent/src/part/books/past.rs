@@ -85,7 +85,7 @@ impl Past {
     }
 
     pub(super) fn check_leads_to(&self, replay: Option<&Replay>) -> Result<(), &'static str> {
-        let leads = replay.is_none_or(|replay| self.recorded.leads_to(replay, self.position.now_ns));
+        let leads = replay.is_none_or(|replay| self.recorded.leads_to(replay));
         leads.then_some(()).ok_or("the recording that is to be followed begins otherwise")
     }
 

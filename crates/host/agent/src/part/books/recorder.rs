@@ -92,13 +92,9 @@ impl Recorded {
     }
 
     /// Whether all that it has recorded is how a replay's recording begins.
-    pub fn leads_to(&self, replay: &Replay, now_ns: u64) -> bool {
+    pub fn leads_to(&self, replay: &Replay) -> bool {
         replay.own_stand_ins.is_empty()
-            && self.members.iter().all(|own| {
-                let whole = replay.recording.member(own.index);
-                let kills_ns = whole.memory_kills_ns.iter().filter(|at_ns| **at_ns <= now_ns);
-                whole.measured.starts_with(&own.measured) && kills_ns.eq(&own.memory_kills_ns)
-            })
+            && self.members.iter().all(|own| replay.recording.member(own.index).measured.starts_with(&own.measured))
     }
 
     /// Why a replay would not even be tried.
@@ -225,13 +221,11 @@ impl Recorder {
         self.files.has_seen(path) || self.has_room(PATH_BYTES + path.len(), now_ns)
     }
 
-    /// Where a replay needs its next stop: at a memory kill, where it stops following, or where it should end and then
+    /// Where a replay needs its next stop: where it stops following, or where it should end and then
     /// just past that.
     pub fn next_tick_ns(&self, now_ns: u64) -> u64 {
         let Some(Replay { recording, until_ns, .. }) = self.following.as_deref() else { return NEVER };
-        let last_ns = until_ns.unwrap_or(recording.clock_ns().max(now_ns + 1));
-        let kills_ns = (0..recording.member_count() as u16).flat_map(|index| &recording.member(index).memory_kills_ns);
-        kills_ns.copied().filter(|kill_ns| *kill_ns > now_ns).fold(last_ns, u64::min)
+        until_ns.unwrap_or(recording.clock_ns().max(now_ns + 1))
     }
 
     pub fn ends_at_once(&self) -> bool {
@@ -302,21 +296,6 @@ impl Recorder {
         checked.map_err(|difference| self.member_differs(world, slot, difference))
     }
 
-    /// Has a member that is over its cap lose a process. A replay loses only those that its recording lost.
-    pub fn note_out_of_memory(&mut self, world: &mut World, slot: usize, now_ns: u64) {
-        let last_ns = self.members[slot].memory_kills_ns.last();
-        let is_pending = last_ns.is_some_and(|last_ns| *last_ns >= world.members[slot].activity.now_ns);
-        if !is_pending && !self.is_following() {
-            // It may have done some of what is due at this reading, and a replay could not tell how much.
-            self.kill_for_memory(world, slot, now_ns + 1);
-        }
-    }
-
-    fn kill_for_memory(&mut self, world: &mut World, slot: usize, at_ns: u64) {
-        self.members[slot].memory_kills_ns.push(at_ns);
-        world.members[slot].inbox.push(at_ns, &ToGuest::OutOfMemory);
-    }
-
     fn member_differs(&mut self, world: &World, slot: usize, Difference { from_ns, to_ns }: Difference) -> Ending {
         let (record, [from, to]) = (&world.members[slot].record, [from_ns, to_ns].map(seconds));
         let how = format!("what {} printed and sent was the same at {from}, and not at {to}", record.name);
@@ -338,13 +317,6 @@ impl Recorder {
         self.check_none_missing(world, now_ns)?;
         if self.following.as_ref().is_some_and(|replay| replay.until_ns.is_some_and(|until| until <= now_ns)) {
             self.stop_following(world, now_ns);
-        }
-        let Some(replay) = self.following.clone() else { return Ok(()) };
-        for slot in 0..self.members.len() {
-            let own = &self.members[slot];
-            if replay.recording.member(own.index).memory_kills_ns.get(own.memory_kills_ns.len()) == Some(&now_ns) {
-                self.kill_for_memory(world, slot, now_ns);
-            }
         }
         Ok(())
     }

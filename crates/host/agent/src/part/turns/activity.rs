@@ -16,21 +16,11 @@ pub struct Activity {
     pub quiet_acks: QuietAcks,
     /// The host's CPU time that it says it has used.
     pub used_ns: u64,
-    /// What its kernel last said that pipes and sockets hold.
-    pub buffered_bytes: u64,
 }
 
 impl Default for Activity {
     fn default() -> Self {
-        Self {
-            now_ns: 0,
-            due_ns: NEVER,
-            busy_until_ns: 0,
-            flushing: false,
-            quiet_acks: QuietAcks::AWAITED,
-            used_ns: 0,
-            buffered_bytes: 0,
-        }
+        Self { now_ns: 0, due_ns: NEVER, busy_until_ns: 0, flushing: false, quiet_acks: QuietAcks::AWAITED, used_ns: 0 }
     }
 }
 

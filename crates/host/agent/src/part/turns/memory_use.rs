@@ -1,7 +1,6 @@
-//! Holding a member to its `memory`, and guarding the host against its kernel.
+//! Guarding the host against a member that takes far more than any use of its caps explains.
 //!
-//! Only the guest kernel's own count decides a kill. The host's figures say when to ask for it, and whether to give up on
-//! a kernel that takes far more than any use of its caps explains.
+//! Its own kernel holds it to its `memory`, and decides each kill.
 
 use super::{Slot, walked::Walked};
 use crate::{
@@ -14,12 +13,12 @@ use lockstep_sandbox::Tally;
 use std::{ops::RangeInclusive, sync::atomic::AtomicBool};
 use walkdir::WalkDir;
 
-/// A member's memory is measured when it has run for long enough to reach its cap, within these limits. The first bounds
-/// how far it can get past the cap, and the second how old the host's figures are.
+/// A member's memory is measured when it has run for long enough to reach what it may take, within these limits. The first bounds
+/// how far it can get past that, and the second how old the host's figures are.
 const MEASURE_AFTER_NS: RangeInclusive<u64> = 10_000_000..=200_000_000;
 /// One large read can take an honest member far past its caps. This is how long its kernel has to kill the reader.
 const OVERRUN_NS: u64 = 3_000_000_000;
-/// Between two measurements, programs may get past `memory` by this and as much again as it is.
+/// Before its kernel stops them, programs may get past `memory` by this and as much again as it is.
 const OVERSHOOT_BYTES: u64 = 192 << 20;
 /// What a guest's kernel may take for itself, beside the member's memory and disk.
 const KERNEL_ALLOWANCE_BYTES: u64 = 256 << 20;
@@ -31,7 +30,7 @@ pub struct MemoryUse {
     pub bytes: u64,
     /// Real time that the member has run since then.
     unmeasured_ns: u64,
-    /// How far it then was from its caps.
+    /// How far it then was from the most that it may take.
     spare_bytes: u64,
     /// The least that its store has held since it last freed its cache.
     least_store_bytes: u64,
@@ -41,22 +40,12 @@ pub struct MemoryUse {
     overrun_since_real_ns: Option<u64>,
     /// Its processes' share of the host's memory.
     share: Option<Walked>,
-    /// Its kernel's count.
-    count: Option<Walked>,
-    /// What it held outside its processes when that was last carried forward.
-    outside_bytes: u64,
-    /// And when it was last within its cap.
-    fitting_outside_bytes: u64,
 }
 
 impl MemoryUse {
     /// That of a copy, which shares its pages with its source.
     pub fn of_copy(&self) -> Self {
-        Self { share: None, count: None, ..*self }
-    }
-
-    fn walks(&mut self) -> impl Iterator<Item = &mut Walked> {
-        self.share.iter_mut().chain(&mut self.count)
+        Self { share: None, ..*self }
     }
 
     /// Whether it has never been measured, or has run for a while since.
@@ -65,16 +54,16 @@ impl MemoryUse {
     }
 
     /// How much longer the member may run unmeasured.
-    pub fn due_in_ns(&self, buffered_bytes: u64) -> u64 {
-        let safe_ns = self.spare_bytes.saturating_sub(buffered_bytes) / MOST_BYTES_PER_NS;
+    pub fn due_in_ns(&self) -> u64 {
+        let safe_ns = self.spare_bytes / MOST_BYTES_PER_NS;
         safe_ns.clamp(*MEASURE_AFTER_NS.start(), *MEASURE_AFTER_NS.end()).saturating_sub(self.unmeasured_ns)
     }
 
     /// The member has run for `took_ns` more. If this returns true, the caller measures it.
-    pub fn is_due_after(&mut self, took_ns: u64, buffered_bytes: u64) -> bool {
+    pub fn is_due_after(&mut self, took_ns: u64) -> bool {
         self.unmeasured_ns += took_ns;
-        self.walks().for_each(|walked| walked.note_running(took_ns));
-        let is_due = self.due_in_ns(buffered_bytes) == 0;
+        self.share.iter_mut().for_each(|walked| walked.note_running(took_ns));
+        let is_due = self.due_in_ns() == 0;
         if is_due {
             self.unmeasured_ns = 0;
         }
@@ -98,14 +87,8 @@ fn whole_cap_bytes(spec: &Member) -> u64 {
 }
 
 impl Slot {
-    /// Measures a member that is parked, and has had a turn.
-    pub fn is_over_memory_cap(
-        &mut self,
-        world: &World,
-        slot: usize,
-        page: &ClusterPage,
-        cancelled: &AtomicBool,
-    ) -> Flow<bool> {
+    /// Measures a member that is parked and has had a turn, once it has freed any cache that is too much.
+    pub fn guard_host(&mut self, world: &World, slot: usize, page: &ClusterPage, cancelled: &AtomicBool) -> Flow {
         let (member, spec) = (&world.members[slot], world.spec(slot));
         let mut store_bytes = self.guest.store_bytes()?;
         if store_bytes > self.memory.least_store_bytes + cache_bytes(spec) {
@@ -114,36 +97,15 @@ impl Slot {
             self.memory.least_store_bytes = store_bytes;
         }
         self.memory.least_store_bytes = self.memory.least_store_bytes.min(store_bytes);
-        let (private_bytes, file_bytes) = self.measure_memory(world, slot)?;
-        let outside_bytes = file_bytes.saturating_sub(store_bytes) + member.activity.buffered_bytes;
-        let before_bytes = std::mem::replace(&mut self.memory.outside_bytes, outside_bytes);
-        if let Some(count) = &mut self.memory.count {
-            count.gained_bytes += outside_bytes.saturating_sub(before_bytes);
-        }
-        // This counts a page once for each process that has it, and the kernel's heap with the shared memory.
-        let mut held_bytes = private_bytes + outside_bytes;
-        if held_bytes > spec.memory_bytes {
-            let ask = || self.guest.held_bytes(page, cancelled).map_err(|why| member.lost(why));
-            let count = Walked::renew(self.memory.count, spec.memory_bytes, real_ns, ask)?;
-            held_bytes = self.memory.count.insert(count).most_bytes();
-        }
-        self.memory.spare_bytes = (spec.memory_bytes + member.activity.buffered_bytes).saturating_sub(held_bytes);
-        let is_over = held_bytes > spec.memory_bytes;
-        if is_over {
-            self.guest.tell_growth(outside_bytes.saturating_sub(self.memory.fitting_outside_bytes));
-        } else {
-            self.memory.fitting_outside_bytes = outside_bytes;
-        }
-        Ok(is_over)
+        self.measure_memory(world, slot)
     }
 
-    /// Measures what a member takes of the host, and gives a bound on that, in its processes and in its files.
-    /// One that stays or grows far past its caps is lost.
-    pub fn measure_memory(&mut self, world: &World, slot: usize) -> Flow<(u64, u64)> {
+    /// Measures what a member takes of the host. One that stays or grows far past its caps is lost.
+    pub fn measure_memory(&mut self, world: &World, slot: usize) -> Flow {
         let (guest, member, spec) = (&self.guest, &world.members[slot], world.spec(slot));
         let (file_bytes, Tally { private_bytes, gained_bytes }) =
             (guest.file_bytes()?, guest.processes.tally(guest.process_count())?);
-        self.memory.walks().for_each(|walked| walked.gained_bytes += gained_bytes);
+        self.memory.share.iter_mut().for_each(|walked| walked.gained_bytes += gained_bytes);
         let limit_bytes = whole_cap_bytes(spec).saturating_sub(file_bytes);
         let share = || Walked::renew(self.memory.share, limit_bytes, real_ns, || guest.processes.share_bytes());
         self.memory.share = (private_bytes > spec.memory_bytes).then(share).transpose()?;
@@ -152,13 +114,14 @@ impl Slot {
         let is_far_past = past_bytes > 0 && past_bytes > self.given_bytes(spec);
 
         let memory = &mut self.memory;
+        memory.spare_bytes = whole_cap_bytes(spec).saturating_sub(bytes);
         let has_grown = bytes > std::mem::replace(&mut memory.bytes, bytes) + KERNEL_ALLOWANCE_BYTES;
         let since_ns = memory.overrun_since_real_ns.filter(|_| is_far_past);
         memory.overrun_since_real_ns = since_ns.or(is_far_past.then(real_ns));
         if since_ns.is_some_and(|since_ns| has_grown || real_ns() - since_ns > OVERRUN_NS) {
             return Err(member.lost(format!("it took {}, far past its caps", format_size(bytes))));
         }
-        Ok((private_bytes, file_bytes))
+        Ok(())
     }
 
     /// A change to a file that it was given copies more of that file than counts against its disk.

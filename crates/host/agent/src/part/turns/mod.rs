@@ -133,10 +133,9 @@ impl Turns {
 
     /// A member has run for `took_ns` of real time.
     fn check_memory(&mut self, books: &mut Books, slot: usize, took_ns: u64) -> Flow {
-        let (own, buffered_bytes) = (&mut self.slots[slot], books.world.members[slot].activity.buffered_bytes);
-        let is_due = own.memory.is_due_after(took_ns, buffered_bytes);
-        if is_due && own.is_over_memory_cap(&books.world, slot, &self.page, &self.mailbox.removed)? {
-            books.recorder.note_out_of_memory(&mut books.world, slot, books.barrier.now_ns());
+        let own = &mut self.slots[slot];
+        if own.memory.is_due_after(took_ns) {
+            own.guard_host(&books.world, slot, &self.page, &self.mailbox.removed)?;
         }
         Ok(())
     }

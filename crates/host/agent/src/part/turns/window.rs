@@ -129,8 +129,7 @@ impl Turns {
     }
 
     fn agent_due_ns(&self, world: &World, real_ns: u64) -> u64 {
-        let members = self.slots.iter().zip(&world.members);
-        let unmeasured_ns = members.map(|(slot, member)| slot.memory.due_in_ns(member.activity.buffered_bytes));
+        let unmeasured_ns = self.slots.iter().map(|slot| slot.memory.due_in_ns());
         real_ns + unattended_ns(world.plan.is_spread(), real_ns.saturating_sub(self.called_real_ns), unmeasured_ns)
     }
 

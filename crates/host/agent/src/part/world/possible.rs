@@ -67,11 +67,7 @@ impl World {
             && member.date.is_none_or(|date| date.since_ns <= now_ns && date.drift > -1 << lockstep_device::DRIFT_SHIFT)
             && member.last_arrival_ns <= now_ns.saturating_add(self.switch.reach_ns())
             && activity.now_ns <= now_ns
-            && are_countable(record.unsupported.values().chain([
-                &record.busy_ns,
-                &record.packets_sent,
-                &activity.buffered_bytes,
-            ]))
+            && are_countable(record.unsupported.values().chain([&record.busy_ns, &record.packets_sent]))
             && inbox.is_possible()
             && member.assertion_lines.are_possible()
     }
