@@ -80,7 +80,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [busy-connection-jumps-to-stale-address-holder](busy-connection-jumps-to-stale-address-holder.md) | A healthy connection jumped to an address's old holder | mended |
 | [busy-farm-adopts-a-stand-in-for-its-moved-folder](busy-farm-adopts-a-stand-in-for-its-moved-folder.md) | A busy farm adopted a stand-in for its moved folder | mended |
 | [busy-time-in-proc-stat-goes-back-when-a-process-ends](busy-time-in-proc-stat-goes-back-when-a-process-ends.md) | The busy time in `/proc/stat` went back when a process ended | mended |
-| [bystander-that-computes-is-still-killed](bystander-that-computes-is-still-killed.md) | A process that computes is killed for a pool that it never touched | open |
+| [bystander-that-computes-is-still-killed](bystander-that-computes-is-still-killed.md) | A process that computes is killed for a pool that it never touched | mended |
 | [cached-pinned-image-fails-at-a-rate-limit](cached-pinned-image-fails-at-a-rate-limit.md) | A cached, pinned image failed at a rate limit | mended |
 | [cached-read-from-the-middle-still-makes-a-stall-incomplete](cached-read-from-the-middle-still-makes-a-stall-incomplete.md) | A cached read from the middle still makes a stall `incomplete` | mended |
 | [cached-read-of-a-shared-config-makes-a-stall-incomplete](cached-read-of-a-shared-config-makes-a-stall-incomplete.md) | A cached read of a shared file made a stall `incomplete` | mended |
@@ -352,7 +352,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forgotten-multipart-upload-fails-a-pass](forgotten-multipart-upload-fails-a-pass.md) | One 404 from S3 in an upload turned a pass into `cluster-failed` | mended |
 | [fork-charges-copied-pages](fork-charges-copied-pages.md) | After a fork, the host's page copies were charged | mended |
 | [fork-cut-by-a-leader-change-stops-its-source-and-a-drain-loses-it](fork-cut-by-a-leader-change-stops-its-source-and-a-drain-loses-it.md) | A fork that a change of leader cut short stopped its source, and a drain lost it | mended |
-| [fork-forgets-pages-that-were-only-read](fork-forgets-pages-that-were-only-read.md) | A fork forgets pages that were only read | open |
+| [fork-forgets-pages-that-were-only-read](fork-forgets-pages-that-were-only-read.md) | A fork forgets pages that were only read | mended |
 | [fork-ignores-the-agents-own-memory](fork-ignores-the-agents-own-memory.md) | A fork's estimate left out the agent's own memory | mended |
 | [fork-parts-folded-pages](fork-parts-folded-pages.md) | A fork took free memory from relatives with 70,000 mappings | mended |
 | [fork-refused-after-child-was-reaped](fork-refused-after-child-was-reaped.md) | Near the process limit, `EAGAIN` depended on the host | mended |
@@ -373,10 +373,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [free-computing-counts-no-load-from-a-small-mapping](free-computing-counts-no-load-from-a-small-mapping.md) | With free computing, loads from a small mapping are in no figure | mended |
 | [free-computing-counts-no-page-of-code](free-computing-counts-no-page-of-code.md) | With free computing, code was in no figure of memory | mended |
 | [free-computing-counts-no-page-read-from-a-file](free-computing-counts-no-page-read-from-a-file.md) | With free computing, pages that were only read from a mapped file were in no figure | mended |
-| [free-computing-hangs-a-calibration-loop](free-computing-hangs-a-calibration-loop.md) | Free computing hangs a calibration loop | open |
+| [free-computing-hangs-a-calibration-loop](free-computing-hangs-a-calibration-loop.md) | Free computing hangs a calibration loop | mended |
 | [free-computing-keeps-discarded-file-pages-resident](free-computing-keeps-discarded-file-pages-resident.md) | With free computing, discarded pages of a file stayed resident | mended |
 | [free-computing-misses-a-grown-mapping](free-computing-misses-a-grown-mapping.md) | With free computing, loads from a grown mapping were in no figure | mended |
-| [free-computing-reads-a-locked-page-from-the-disk](free-computing-reads-a-locked-page-from-the-disk.md) | With free computing, a locked page is read from the disk | open |
+| [free-computing-reads-a-locked-page-from-the-disk](free-computing-reads-a-locked-page-from-the-disk.md) | With free computing, a locked page is read from the disk | mended |
 | [free-computing-shows-a-stale-resident-size](free-computing-shows-a-stale-resident-size.md) | With free computing, a resident size was stale | mended |
 | [free-kubeadm-boots-differ](free-kubeadm-boots-differ.md) | With free computing, one seed gave each kubeadm boot another digest | mended |
 | [free-wait-that-counts-its-rounds-differs](free-wait-that-counts-its-rounds-differs.md) | With free computing, a wait that counts its rounds gives another digest each time | open |
@@ -595,11 +595,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mapping-on-a-shared-volume-cannot-become-writable](mapping-on-a-shared-volume-cannot-become-writable.md) | A mapping on a shared volume could not be made writable | mended |
 | [member-frozen-from-its-start-never-runs-and-passes](member-frozen-from-its-start-never-runs-and-passes.md) | A member that was frozen from its start never ran, and passed | mended |
 | [member-frozen-in-its-skew-never-runs-and-passes](member-frozen-in-its-skew-never-runs-and-passes.md) | A member that was frozen in its skew never ran, and passed | mended |
-| [member-stays-over-its-memory-while-it-idles](member-stays-over-its-memory-while-it-idles.md) | A member stays over its memory while it idles | open |
+| [member-stays-over-its-memory-while-it-idles](member-stays-over-its-memory-while-it-idles.md) | A member stays over its memory while it idles | mended |
+| [member-that-passes-its-memory-and-exits-passes](member-that-passes-its-memory-and-exits-passes.md) | A member that passes its memory and exits passes | mended |
 | [memory-budget-passes-as-peak-reads-zero](memory-budget-passes-as-peak-reads-zero.md) | A memory budget passed, since a child's peak read zero | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [memory-high-delays-only-the-first-growth](memory-high-delays-only-the-first-growth.md) | `memory.high` delayed only a process's first growth | mended |
-| [memory-high-delays-whoever-calls-next](memory-high-delays-whoever-calls-next.md) | `memory.high` delays whoever calls next | open |
+| [memory-high-delays-whoever-calls-next](memory-high-delays-whoever-calls-next.md) | `memory.high` delays whoever calls next | mended |
 | [memory-high-stalls-a-process-that-takes-no-memory](memory-high-stalls-a-process-that-takes-no-memory.md) | A lowered `memory.high` stalled a process that took no memory | mended |
 | [memset-beside-a-waking-pool-outlives-memory-max](memset-beside-a-waking-pool-outlives-memory-max.md) | A `memset` beside a waking neighbour's pool outlived `memory.max` | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
@@ -634,7 +635,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [new-leader-forgets-the-only-fit-host](new-leader-forgets-the-only-fit-host.md) | A new leader forgot the only host that could run an episode | mended |
 | [new-leader-that-is-cut-off-keeps-the-lead-longer](new-leader-that-is-cut-off-keeps-the-lead-longer.md) | A leader that was cut off before any host had found it was replaced 2 s late | mended |
 | [new-threads-starve-old-ones](new-threads-starve-old-ones.md) | Threads that each started the next kept older ones off the CPU | mended |
-| [newcomer-is-killed-for-memory-in-the-servers-place](newcomer-is-killed-for-memory-in-the-servers-place.md) | A newcomer is killed for memory in the server's place | open |
+| [newcomer-is-killed-for-memory-in-the-servers-place](newcomer-is-killed-for-memory-in-the-servers-place.md) | A newcomer is killed for memory in the server's place | mended |
 | [niceness-counts-for-nothing-beside-a-group](niceness-counts-for-nothing-beside-a-group.md) | Niceness counted for nothing beside a control group | mended |
 | [nonblocking-splice-from-unix-socket-hangs](nonblocking-splice-from-unix-socket-hangs.md) | A nonblocking `splice` from a Unix socket blocked | mended |
 | [object-store-outage-uses-up-attempts](object-store-outage-uses-up-attempts.md) | An outage of the object store used up attempts | mended |
@@ -660,7 +661,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [one-hung-write-stalls-a-lone-controller](one-hung-write-stalls-a-lone-controller.md) | One hung write stalled a lone controller | mended |
 | [one-large-batch-stops-an-etcd-farm-for-good](one-large-batch-stops-an-etcd-farm-for-good.md) | One large batch stopped an etcd farm for good | mended |
 | [one-large-episode-starves-its-whole-kind-for-ever](one-large-episode-starves-its-whole-kind-for-ever.md) | One large episode kept its whole kind from starting | mended |
-| [one-memset-of-a-pool-still-kills-its-parent](one-memset-of-a-pool-still-kills-its-parent.md) | A large overshoot in shared memory still kills a bystander | open |
+| [one-memset-of-a-pool-still-kills-its-parent](one-memset-of-a-pool-still-kills-its-parent.md) | A large overshoot in shared memory still kills a bystander | mended |
 | [one-mounted-file-makes-a-whole-folder-shared](one-mounted-file-makes-a-whole-folder-shared.md) | One mounted file made mappings fail in a whole folder | mended |
 | [one-request-takes-all-the-leaders-memory](one-request-takes-all-the-leaders-memory.md) | One request took all the leader's memory | mended |
 | [one-threads-junk-counts-as-torn](one-threads-junk-counts-as-torn.md) | One thread's unfinished junk counted as text that several threads had torn | mended |
@@ -1236,7 +1237,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [timeouts-of-one-member-are-one-cause](timeouts-of-one-member-are-one-cause.md) | All timeouts of one member are one cause | mended |
 | [timers-of-a-frozen-member-disagree-about-its-date](timers-of-a-frozen-member-disagree-about-its-date.md) | A frozen member's timers for one date disagreed | mended |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
-| [tmpfs-file-counts-against-the-group-that-began-it](tmpfs-file-counts-against-the-group-that-began-it.md) | A tmpfs file counts against the group that began it | open |
+| [tmpfs-file-counts-against-the-group-that-began-it](tmpfs-file-counts-against-the-group-that-began-it.md) | A tmpfs file counts against the group that began it | mended |
 | [tmpfs-outlasts-a-restart-of-its-service](tmpfs-outlasts-a-restart-of-its-service.md) | A tmpfs outlasted a restart of its service | mended |
 | [todo-test-of-node-is-a-failure](todo-test-of-node-is-a-failure.md) | A todo test of Node.js was a failure | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
@@ -1338,12 +1339,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [work-on-an-idle-cpu-makes-a-nice-timer-late](work-on-an-idle-cpu-makes-a-nice-timer-late.md) | Work on an idle CPU made a nice thread's timer late | mended |
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | open |
 | [worker-in-the-background-passes-as-a-job](worker-in-the-background-passes-as-a-job.md) | A worker in the background passed as a job | mended |
-| [worker-that-memsets-a-pool-takes-its-parent-in-a-cgroup](worker-that-memsets-a-pool-takes-its-parent-in-a-cgroup.md) | In a cgroup, a worker's `memset` of a pool gets its parent killed too | open |
+| [worker-that-memsets-a-pool-takes-its-parent-in-a-cgroup](worker-that-memsets-a-pool-takes-its-parent-in-a-cgroup.md) | In a cgroup, a worker's `memset` of a pool gets its parent killed too | mended |
 | [workers-forks-take-cubic-time](workers-forks-take-cubic-time.md) | Workers' forks took cubic time | mended |
 | [wrapped-exceptions-are-one-cause](wrapped-exceptions-are-one-cause.md) | Wrapped exceptions were one cause | mended |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
 | [write-back-keeps-stores-past-the-end](write-back-keeps-stores-past-the-end.md) | Stores past a file's end outlasted a write-back | mended |
-| [write-to-tmpfs-beside-a-pool-kills-the-parent-too](write-to-tmpfs-beside-a-pool-kills-the-parent-too.md) | A `write` to a tmpfs past `memory.max` kills the writer's parent too | open |
+| [write-to-tmpfs-beside-a-pool-kills-the-parent-too](write-to-tmpfs-beside-a-pool-kills-the-parent-too.md) | A `write` to a tmpfs past `memory.max` kills the writer's parent too | mended |
 | [wrong-date-changes-the-wait-for-a-host](wrong-date-changes-the-wait-for-a-host.md) | A controller's date changed the wait for a lost host | mended |
 | [wrong-date-makes-a-restored-backup-an-old-copy](wrong-date-makes-a-restored-backup-an-old-copy.md) | A wrong date made a restored backup an old copy | mended |
 | [young-append-survives-a-power-loss](young-append-survives-a-power-loss.md) | Some seeds keep an unflushed append that is 12 s old (not changed) | mended |
