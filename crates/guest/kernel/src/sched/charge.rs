@@ -30,7 +30,7 @@ const WAKING: ClusterNs = ClusterNs(100_000);
 const COPYING_LAP_NS: u64 = 40_000;
 /// A walk through no more things than this takes about as long as leaving it off the clock would.
 const MOST_CHARGED_ITEMS: usize = 200;
-/// With free computing, a thread that never waits pays up to this many times the fixed costs, or a loop that is
+/// With free computing, a thread that never waits pays up to this many times the cost of a call, or a loop that is
 /// paced by the clock would go round far more often than on Linux.
 const MOST_HASTE: u32 = 64;
 

@@ -11,10 +11,9 @@ use lockstep_platform::CLOCK;
 /// What a system call and a clock reading cost. Neither is above Linux's, so that measured time makes up the rest.
 const CALL_NS: u64 = 100;
 const READING_NS: u64 = 20;
-/// With free computing, a reading costs at least this, since it also stands for the work since the last. A loop that sizes
-/// its next round by the clock would otherwise find every round all but instant, and make the next one fifty times as long.
-/// From 250 ns on, .NET takes the clock for a slow one and measures for four times as long, which is as bad.
-const FREE_READING_NS: u64 = 200;
+/// With free computing, a reading also stands for the work since the last. Runtimes time their own loops, and make the rounds
+/// ever longer until one takes a microsecond.
+const FREE_READING_NS: u64 = 1_200;
 
 struct Bounds {
     /// The turn's limit.
@@ -70,11 +69,10 @@ pub fn reading_ns() -> u64 {
     CLOCK.next_reading_ns()
 }
 
-/// Makes the fixed costs this share of their usual size, and `haste` times that.
+/// Makes the fixed costs this share of their usual size, and that of a call `haste` times as much again.
 pub(super) fn scale_costs(percent: u64, haste: u64, is_free: bool) {
-    let reading_ns = (READING_NS * haste).max(if is_free { FREE_READING_NS } else { 0 });
     BOUNDS.call_ns.set(CALL_NS * haste * percent / 100);
-    CLOCK.reading_ns.set(reading_ns * percent / 100);
+    CLOCK.reading_ns.set(if is_free { FREE_READING_NS } else { READING_NS } * percent / 100);
 }
 
 /// Adds a cost to the clock, unless the scheduler is needed first.
