@@ -147,6 +147,7 @@ mod tests {
     async fn a_leader_that_runs_late_says_so_and_fences_nobody_until_it_has_caught_up() {
         let work = async |leader: &Arc<Leader>| {
             FakeAgent::join(leader, "redialling").hang_up();
+            leader.farm().hosts.get_mut("redialling").unwrap().liveness.take(Event::Knocked { is_refused: true });
             let state = || leader.farm().hosts["redialling"].state();
             let overload = async {
                 for _ in 0..100 {
