@@ -19,6 +19,11 @@ would fail that common fixture, and it hides nothing: the body's failures have b
 need and ended without it. A copy that has a missed fault of its own gives no evidence, since the ledger drops debts that repeat an earlier one.
 
 **What failed.** The first version read records through a new `Cluster` object, which did not know that an `exec` had just run. It then did not wait the 20 ms for that command's
-last act, and a crash showed only in the teardown. An existing test caught it. That fact now belongs to the connection.
+last act, and a crash showed only in the teardown. An existing test caught it. That fact is now an event in the file.
 
 **The test** crosses five places of a crash with four calls in four places, as a plain test and as a `TestCase`.
+
+## What a tester found
+
+The tester was a model that wrote none of the rule. [A pool of processes that outlives a test](bugs/pytest-misses-what-a-shared-pool-does.md) wrote to an earlier test's file or to none, and a worker's last `exec` was known only to that worker.
+The session now has one file, and the beginning and end of each test are events in it. That also took the plugin's list of farms away. Pools of threads held.

@@ -128,3 +128,43 @@ def test_a_fault_must_act_in_its_cluster_or_in_one_later_copy(pytester: pytest.P
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=3, passed=2)
     result.stdout.fnmatch_lines(['*member = "b"*did nothing*'] * 3 + ["FAILED *::test_bad*"] * 3)
+
+
+POOLS = """
+import concurrent.futures, multiprocessing, pytest
+
+pytestmark = pytest.mark.episode("e.toml", until=1)
+
+def in_a_copy(id, seconds, excuses=False):
+    copy = FARM.cluster(id).fork()
+    copy.advance(seconds)
+    if excuses:
+        copy.may_fail()
+
+def end_it(id):
+    FARM.cluster(id).exec("db", ["sh", "-c", "(sleep 0.005; kill -ABRT 2) > /dev/null 2>&1 &"])
+
+@pytest.fixture(scope="module", params=["threads", "early processes", "late processes"])
+def pool(request, lockstep_farm):
+    global FARM
+    FARM = lockstep_farm
+    forking = concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
+    with concurrent.futures.ThreadPoolExecutor(2) if request.param == "threads" else forking as pool:
+        if request.param == "early processes":
+            pool.submit(int).result()
+        yield pool
+
+def test_sound(pool, cluster): pool.submit(in_a_copy, cluster.id, 1).result()
+def test_bad_crash(pool, cluster): pool.submit(in_a_copy, cluster.id, 10).result()
+def test_excused(pool, cluster): pool.submit(in_a_copy, cluster.id, 10, True).result()
+def test_bad_last_command(pool, cluster): pool.submit(end_it, cluster.id).result()
+def test_sound_after_those(pool, cluster): pool.submit(in_a_copy, cluster.id, 1).result()
+"""
+
+
+def test_what_a_pool_does_counts_for_the_test_that_is_running(pytester: pytest.Pytester) -> None:
+    pytester.makefile(".toml", e=EPISODE)
+    pytester.makepyfile(POOLS)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=6, passed=9)
+    result.stdout.fnmatch_lines(["*did not pass: db *"] * 6 + ["FAILED *::test_bad*"] * 6)

@@ -92,7 +92,7 @@ class Cluster:
 
     def _record(self, *, is_last: bool = False) -> Any:
         """For the last, it first runs on until a command's last act has shown."""
-        if is_last and self.id in self._connection.just_ran_a_command:
+        if is_last and self._connection.watches.last_ran_a_command(self.id):
             self._run_on(_LAST_ACT_NS)
         record = self._connection.call("GET", f"{self._path}/record")
         if is_last and (record["reason"] or "").startswith(_NO_CHECK):
@@ -261,7 +261,7 @@ class Cluster:
                 if_owed.clear()
 
     def _resume(self, until_ns: int | None, unless: threading.Event | None = None) -> Status:
-        self._connection.just_ran_a_command.discard(self.id)
+        self._connection.watches.note_run(self.id, is_for_a_command=False)
         return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}, unless))
 
     # Faults. Each returns once it is in force, with the cluster time of that.
@@ -597,7 +597,7 @@ class Cluster:
                 accepts=lambda code, printed: json.loads(printed)["exit_code"] == code,
             )
         ran = json.loads(output)
-        self._connection.just_ran_a_command.add(self.id)
+        self._connection.watches.note_run(self.id, is_for_a_command=True)
         if ran["cut"]:
             warnings.warn(ran["cut"], RuntimeWarning, stacklevel=2)
         done = subprocess.CompletedProcess[str](list(command), ran["exit_code"], ran["stdout"], ran["stderr"])

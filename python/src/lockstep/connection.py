@@ -80,8 +80,6 @@ class Connection:
         self.outlasts_farm = False
         """The farm ends with this connection, so its clusters need no lease, which a suspension would let run out."""
         self.watches = Watches()
-        self.just_ran_a_command: set[str] = set()
-        """The clusters that last ran for an ``exec``."""
         self.make_room: Callable[[str | None], bool] = lambda _: False
         """Removes the clusters that can be made again, but for this one, and says whether there were any."""
         self.holds: dict[str, threading.Event] = {}

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import os
+import tempfile
 import unittest
 import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping
@@ -20,7 +21,7 @@ from .watch import Findings, Watches
 LINES_SHOWN = 40
 _CLUSTER = pytest.StashKey[Cluster]()
 _WATCHES = pytest.StashKey[Watches]()
-_FARMS = pytest.StashKey[weakref.WeakSet[Farm]]()
+_IS_WATCHED = pytest.StashKey[bool]()
 # The test is reported as failed, or its clusters' failure is the one that it expects.
 _HAS_FAILED = pytest.StashKey[bool]()
 # What the check after the test's body raised.
@@ -127,6 +128,10 @@ def pytest_configure(config: pytest.Config) -> None:
         "the `cluster` fixture is a fork of this episode, "
         "made after it has run to `until` seconds and been passed to `setup`",
     )
+    events = tempfile.TemporaryFile("a+b", buffering=0)  # noqa: SIM115
+    config.stash[_WATCHES] = Watches(events)
+    config.add_cleanup(events.close)
+    config.add_cleanup(config.stash[_WATCHES].close)
 
 
 @pytest.fixture(scope="session")
@@ -151,27 +156,15 @@ def pytest_fixture_setup(
     fixturedef: pytest.FixtureDef[object], request: pytest.FixtureRequest
 ) -> Generator[None, object, object]:
     """A test may ask for a fixture at any time. A farm joins its watch then, and no fixture of a wider scope does."""
-    stash = request.config.stash
-    watches = stash.get(_WATCHES, Watches())
+    watches = request.config.stash[_WATCHES]
     with contextlib.nullcontext() if fixturedef.scope == "function" else watches.off():
         value = yield
     if fixturedef.argname == "lockstep_farm" and isinstance(value, Farm):
-        stash.setdefault(_FARMS, weakref.WeakSet()).add(value)
-        _join(value, watches)
+        value._connection.watches, farm = watches, weakref.proxy(value)
+        watches.add_farm(id(value._connection), lambda id, **how: farm.cluster(id)._record(**how))
         if fixturedef.scope == "function":
             request.addfinalizer(lambda: _end_watch(request.node))
     return value
-
-
-def _watch_with(config: pytest.Config, watches: Watches) -> None:
-    config.stash[_WATCHES] = watches
-    for farm in config.stash.get(_FARMS, ()):
-        _join(farm, watches)
-
-
-def _join(farm: Farm, watches: Watches) -> None:
-    farm._connection.watches = watches
-    watches.add_farm(id(farm._connection), lambda id, **how: farm.cluster(id)._record(**how))
 
 
 @pytest.fixture(autouse=True)
@@ -180,21 +173,23 @@ def _lockstep_watches(request: pytest.FixtureRequest) -> Iterator[None]:
     item = request.node
     if boots := request.session.stash.get(_BOOTS, None):
         boots.drop_those_before(item)
-    item.stash[_WATCHES], item.stash[_HAS_FAILED] = Watches(is_on=True), False
-    _watch_with(request.config, item.stash[_WATCHES])
+    item.stash[_IS_WATCHED], item.stash[_HAS_FAILED] = True, False
+    request.config.stash[_WATCHES].begin_test()
     yield
     _end_watch(item)
 
 
 def _end_watch(item: pytest.Item) -> None:
     """It comes before the end of a farm of the test's own, and counts once."""
-    if item.config.stash[_WATCHES] is not item.stash.get(_WATCHES, None):
+    if not item.stash.get(_IS_WATCHED, False):
         return
-    _watch_with(item.config, Watches())
-    # It may have been skipped or have failed as expected, and other fixtures may have run its clusters since.
-    with contextlib.closing(item.stash[_WATCHES]):
+    item.stash[_IS_WATCHED] = False
+    try:
+        # It may have been skipped or have failed as expected, and other fixtures may have run its clusters since.
         if not item.stash[_HAS_FAILED]:
             _judge_all(item)
+    finally:
+        item.config.stash[_WATCHES].end_test()
 
 
 @pytest.fixture
@@ -210,7 +205,7 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boots: _Boots, _lockstep_w
 def _judge_all(item: pytest.Item) -> None:
     own = item.stash.get(_CLUSTER, None)
     item.stash[_HAS_FAILED] = True
-    for id, found in item.stash[_WATCHES].findings(is_last=True).items():
+    for id, found in item.config.stash[_WATCHES].findings(is_last=True).items():
         _judge("the cluster" if own and own.id == id else f"the test's cluster {id}", found)
     item.stash[_HAS_FAILED] = False
 
@@ -246,7 +241,7 @@ def _note_end_of_method(case: unittest.TestCase, watches: Watches) -> None:
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
     """A cluster's failure that the body has not excused is the test's own."""
-    watches = item.stash.get(_WATCHES, Watches())
+    watches = item.config.stash[_WATCHES]
     if isinstance(case := getattr(item, "instance", None), unittest.TestCase):
         _note_end_of_method(case, watches)
     watches.begin_body()

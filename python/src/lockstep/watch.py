@@ -6,10 +6,9 @@ import dataclasses
 import io
 import os
 import pickle
-import tempfile
 import threading
 from collections.abc import Callable, Iterator
-from typing import Any, Literal
+from typing import IO, Any, Literal
 
 from .errors import LockstepError
 from .models import Assertion
@@ -71,6 +70,7 @@ class Watch:
     """It had gone wrong before a clean-up that comes ahead of its check, so that clean-up cannot excuse it."""
     was_judged: bool = False
     """Only the first check looks for a crash loop, since a teardown may well stop a service's server."""
+    last_ran_a_command: bool = False
 
     @property
     def needs_reading(self) -> bool:
@@ -79,19 +79,20 @@ class Watch:
 
 
 class Watches:
-    """The clusters that one test has made. Outside a test none is watched.
+    """The clusters that the present test has made. Outside a test none is watched.
 
-    The test and the processes that it forks append what they do to one file, so the file has the order of it all.
+    A session and the processes that it forks append what they do to one file, so the file has the order of it all.
+    A pool's worker learns from it which test is running.
     """
 
-    def __init__(self, *, is_on: bool = False) -> None:
+    def __init__(self, events: IO[bytes] | None = None) -> None:
         self.boots: set[str] = set()
         """A copy of one of these answers for its past too."""
-        self._is_on = is_on
+        self._is_on = False
         self._farms: dict[int, Read] = {}
         self._all: dict[str, Watch] = {}
         self._phase: Phase = "set-up"
-        self._events = tempfile.TemporaryFile("a+b", buffering=0) if is_on else None  # noqa: SIM115
+        self._events = events
         self._read_bytes = 0
         self._locks: dict[int, threading.Lock] = {}
 
@@ -99,17 +100,26 @@ class Watches:
         self._farms[farm] = read
 
     def close(self) -> None:
-        if events := self._events:
-            self._events = None
-            events.close()
+        self._events = None
+
+    def begin_test(self) -> None:
+        self._add("test", True)
+
+    def end_test(self) -> None:
+        self._add("test", False)
 
     @contextlib.contextmanager
     def off(self) -> Iterator[None]:
-        was_on, self._is_on = self._is_on, False
+        was_on = self._is_watching()
+        self._add("on", False)
         try:
             yield
         finally:
-            self._is_on = was_on
+            self._add("on", was_on)
+
+    def _is_watching(self) -> bool:
+        self.all()
+        return self._is_on
 
     def _add(self, *event: object) -> None:
         if self._events:
@@ -130,12 +140,18 @@ class Watches:
 
     def _apply(self, event: tuple[Any, ...]) -> None:
         match event:
+            case "test", is_on:
+                self._is_on, self._all, self._phase = is_on, {}, "set-up"
+            case "on", is_on:
+                self._is_on = is_on
             case "phase", phase:
                 self._phase = phase
-            case "made", id, watch:
+            case "made", id, watch if self._is_on:
                 self._all[id] = watch
-            case "removed", id, last:
-                self._all[id].last = self._all[id].last or last
+            case "removed", id, last if watch := self._all.get(id):
+                watch.last = watch.last or last
+            case "ran", id, was_for_a_command if watch := self._all.get(id):
+                watch.last_ran_a_command = was_for_a_command
             case "failed in body", id:
                 self._all[id].failed_in_body = True
             case "excused", id if watch := self._all.get(id):
@@ -154,11 +170,19 @@ class Watches:
         self._add("phase", "clean-up")
 
     def note_start(self, farm: int, id: str, *, has_past: bool, source: str | None = None) -> None:
-        if self._is_on:
+        if self._is_watching():
             self._add("made", id, Watch(farm, source, Findings(self._farms[farm](id)) if has_past else None))
 
     def note_fork(self, farm: int, source: str, id: str) -> None:
         self.note_start(farm, id, has_past=source not in self.boots, source=source)
+
+    def note_run(self, id: str, *, is_for_a_command: bool) -> None:
+        if self.last_ran_a_command(id) != is_for_a_command:
+            self._add("ran", id, is_for_a_command)
+
+    def last_ran_a_command(self, id: str) -> bool:
+        watch = self.all().get(id)
+        return watch is not None and watch.last_ran_a_command
 
     def excuse(self, id: str) -> None:
         self._add("excused", id)
