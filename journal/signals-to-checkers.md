@@ -27,5 +27,11 @@ The same key replaces the stack pointers: a signal that asks for no end excuses 
   so a driver that ignored the error would have passed without its fault. Its signal is sent, and the run is `incomplete`.
 - **`optional` does not waive it.** That key says that a fault need not act, and not that a checker survives it.
 - **A test command's exit code says nothing after such a signal.** Otherwise a script that passes its child's death on as 1 would be a finding of the search.
-- **Stored episodes count as having the key.** Their passes stay passes. The cost is that one which a guess made `incomplete` now goes by its exit code. To keep that too would have kept all the guesses.
+- **Stored episodes of format 4 get the rule, and are not refused.** At first they counted as having the key, so that their passes stayed passes. That also [passed those which a guess had made `incomplete`](bugs/stored-episode-passes-with-its-driver-killed.md). To keep both would have kept all the guesses.
 - **The 90 s after `TERM` stay.** [Four attempts](bugs/own-exit-soon-after-a-term-is-excused.md) failed to tell a slow shutdown from an exit of its own, so the manual states the time.
+
+## What a tester found
+
+The tester was a model that wrote none of the rule. Besides the stored episodes, it found that [a check which runs in another member](bugs/signal-to-a-check-in-another-member-passes.md) did not count.
+The kernel there now names the member that called. It does not know which of that member's processes did, so any command from a member with test commands counts.
+A summary still counts a branch whose drawn signal reached a test command under "missed a fault". The branch's own reason names the signal.

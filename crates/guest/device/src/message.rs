@@ -226,6 +226,10 @@ pub enum FromGuest<'a> {
     ReachedTest {
         id: u32,
     },
+    /// The same of a command that this member runs through `/run/lockstep/exec`, and that has yet to exit.
+    ReachedExec {
+        caller: u16,
+    },
     /// The first request of its kind since a [`ToGuest::DiskFault`]. On a shared volume, the fault does not act on it.
     DiskUsed {
         at_ns: u64,

@@ -88,6 +88,7 @@ pub(super) fn send(name: &str, signal: u32, is_expected: bool) {
     outbox::send(&FromGuest::Found(targets.first().map(drop).ok_or("no such process was running")));
     if !is_expected && !only_pauses(signal) {
         service::spoil_tests_of(&targets);
+        channel::members_running(&targets).for_each(|caller| outbox::send(&FromGuest::ReachedExec { caller }));
     }
     let time_ns = if is_expected || ASKING_FOR_AN_END.contains(&signal) { SHUTDOWN_NS } else { PROMPT_NS };
     let mut info = Info::of_kernel(signal);

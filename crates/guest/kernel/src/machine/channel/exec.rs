@@ -45,6 +45,14 @@ pub fn is_callers(process: &Process) -> bool {
     CHANNELS.borrow().values().any(|channel| channel.command.pid.get() == Some(&process.launch))
 }
 
+/// The members that await the exit of a command from which one of these descends.
+pub fn members_running(processes: &[Rc<Process>]) -> impl Iterator<Item = u16> + use<> {
+    let channels = CHANNELS.borrow();
+    let is_reached = |it: &&Rc<Channel>| processes.iter().any(|process| it.command.pid.get() == Some(&process.launch));
+    let running = channels.values().filter(|it| it.command.exit_code.get().is_none()).filter(is_reached);
+    Vec::from_iter(running.filter_map(|it| relay::caller_of(it.id))).into_iter()
+}
+
 /// The end of the children that a command has left must not pass for the end of their output.
 pub fn crash() {
     let channels: Vec<_> = CHANNELS.borrow().values().cloned().collect();

@@ -8,7 +8,7 @@ mod port;
 pub(super) mod relay;
 mod remote;
 
-pub(super) use exec::{crash, is_callers};
+pub(super) use exec::{crash, is_callers, members_running};
 pub use remote::run_remotely;
 
 use super::{outbox, power};

@@ -132,6 +132,7 @@ impl Books {
             FromGuest::Hits { at_ns, drawn_ns, bytes } => member.coverage.add_hits([at_ns, drawn_ns], bytes),
             FromGuest::Found(found) => self.world.hear_found(slot, found),
             FromGuest::ReachedTest { id } => self.world.hear_reached_test(slot, id),
+            FromGuest::ReachedExec { caller } => self.world.hear_reached_exec(slot, caller),
             FromGuest::DiskUsed { at_ns, request, is_shared } => {
                 self.world.hear_disk_use(slot, request, is_shared, at_ns)
             }

@@ -236,7 +236,7 @@ impl World {
 
     /// One of this part's members has failed the episode.
     pub(super) fn fail(&mut self, failure: Failure) -> Option<StopReason> {
-        self.findings.failed_here(&failure).then_some(StopReason::Failed(failure))
+        (!self.is_left_behind(&failure) && self.findings.failed_here(&failure)).then_some(StopReason::Failed(failure))
     }
 
     pub fn boot_if_due(&mut self, slot: usize, now_ns: u64) {

@@ -124,9 +124,13 @@ fn keep_earliest(known: &mut Option<Failure>, failure: &Failure) -> bool {
 }
 
 impl World {
-    /// All parts hear of it at one stop.
+    /// All parts hear of it at one stop. Its own may not have known of the verdict yet.
     pub(super) fn hear_failure(&mut self, failure: &Failure) {
-        keep_earliest(&mut self.findings.failure, failure);
+        if self.is_left_behind(failure) {
+            self.findings.own_failure.take_if(|own| own == failure);
+        } else {
+            keep_earliest(&mut self.findings.failure, failure);
+        }
     }
 
     fn may_restart(&self, index: u16) -> bool {
@@ -208,7 +212,7 @@ impl World {
         // A cluster with no verdict member is there to be looked at, so even a failure leaves it running.
         let done_ns = self.verdict_ns();
         let is_stuck = open.is_none() && (episode.duration_ns.is_none() || self.awaits_restart());
-        let is_over = if done_ns.is_some() { !self.goes_on_for_its_format() } else { is_stuck };
+        let is_over = if done_ns.is_some() { !self.awaits_trial() } else { is_stuck };
         let decided = episode.has_verdict() && (is_over || failure.is_some());
         let at_limit = now_ns >= episode.limit_ns;
         if let Some(failure) = failure.as_ref().filter(|_| decided || at_limit || cut_off.is_some()) {

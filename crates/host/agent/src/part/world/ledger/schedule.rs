@@ -8,17 +8,27 @@ use lockstep_episode::{Fault, units::format_duration};
 use lockstep_record::{Cause, pending::Claim};
 
 impl World {
-    pub(in super::super) fn debts_of_schedule(&self, done_ns: u64) -> impl Iterator<Item = Claim> {
+    pub(super) fn debts_of_schedule(&self, done_ns: u64) -> impl Iterator<Item = Claim> {
+        let of_plan = self.trial().map_or_else(|| self.debts_of_plan(done_ns), |trial| trial.debts.clone());
+        let untried = self.first_unrecovered().filter(|_| self.trial().is_some()).map(|member| {
+            let name = &self.plan.names[usize::from(member)];
+            format!("{name} had exited with an error, and had not recovered: raise `limit`")
+        });
+        let cause = cause_of(self.lives.iter().any(Life::has_met_draw), Cause::Unchecked);
+        let recovery = untried.or(self.crash_loop()).filter(|_| self.waiver_of_format().is_none());
+        of_plan.into_iter().chain(recovery.map(|why| debt(cause, why)))
+    }
+
+    /// All but the recoveries.
+    pub(in super::super) fn debts_of_plan(&self, done_ns: u64) -> Vec<Claim> {
         let starts = (0..self.lives.len() as u16).filter_map(move |member| self.debt_of_start(member, done_ns));
         let tests = self.unrun_tests().map(|(why, is_by_draw)| debt(cause_of(is_by_draw, Cause::Unchecked), why));
-        let has_met_draw = self.lives.iter().any(Life::has_met_draw);
-        let recovery = self.crash_loop().map(|why| debt(cause_of(has_met_draw, Cause::Unchecked), why));
-        let of_services = tests.into_iter().chain(recovery).filter(|_| self.waiver_of_format().is_none());
         self.debt_of_forks(done_ns)
             .into_iter()
             .chain(self.debts_of_late_faults(done_ns))
             .chain(starts)
-            .chain(of_services)
+            .chain(tests.filter(|_| self.waiver_of_format().is_none()))
+            .collect()
     }
 
     fn came_before(&self, what: &str, advice: &str, is_drawn: bool) -> Claim {

@@ -5,9 +5,9 @@ use lockstep_episode::{Action, Fault, Signalling, units::format_duration};
 use lockstep_record::{Cause, pending::Claim};
 
 impl World {
-    /// Before format 5 no fault could say so.
+    /// Before format 4 no signal kept a run from passing.
     pub(in super::super) fn is_expected(&self, signalling: &Signalling) -> bool {
-        signalling.expected || self.plan.episode.predates(5)
+        signalling.expected || self.plan.episode.predates(4)
     }
 
     /// The fault that is being carried out has found a process.
@@ -20,6 +20,15 @@ impl World {
     pub fn hear_reached_test(&mut self, slot: usize, id: u32) {
         if let Some(name) = self.running_test(id) {
             self.note_reach(slot, &format!("the test command {name}"));
+        }
+    }
+
+    /// It has reached a command that this other member runs here.
+    pub fn hear_reached_exec(&mut self, slot: usize, caller: u16) {
+        if let Some(spec) = self.plan.episode.members.get(usize::from(caller))
+            && (spec.verdict || self.has_tests_in(caller))
+        {
+            self.note_reach(slot, &format!("a command that {} was running there", spec.name));
         }
     }
 

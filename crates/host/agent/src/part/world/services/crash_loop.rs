@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 const LOOPING_ERRORS: u32 = 3;
 const LEAST_SOUND_RUN_NS: u64 = 1_000_000_000;
+/// A run that ends a row forgives its errors only once it has lasted this long too.
+const LEAST_CLEARING_RUN_NS: u64 = 60_000_000_000;
 const FAILING_SPAN_NS: u64 = 120_000_000_000;
 
 /// A run of a service's command that has ended in an error.
@@ -31,7 +33,7 @@ pub struct Row {
     errors: u32,
     /// How long the runs of the last two lasted.
     last_ns: [u64; 2],
-    /// Those that have come in one calm spell: how many, and when the first and the last did.
+    /// Those that have come in one calm spell, also in rows that a short run has ended: how many, and when the first and the last did.
     calm: (u32, [u64; 2]),
 }
 
@@ -48,7 +50,8 @@ impl Row {
     /// A run has lasted this long, and may go on.
     pub fn note_lasting(&mut self, ran_ns: u64) {
         if ran_ns >= self.sound_run_ns() {
-            self.end();
+            let calm = if ran_ns < LEAST_CLEARING_RUN_NS { self.calm } else { Default::default() };
+            *self = Self { calm, ..Self::default() };
         }
     }
 
@@ -149,6 +152,18 @@ mod tests {
         ];
         for (name, runs, faults, expected) in table {
             assert_eq!(judge(&runs, faults), expected, "{name}");
+        }
+    }
+
+    #[test]
+    fn a_service_that_never_lasts_a_minute_fails_however_its_runs_vary() {
+        for seed in 0..5000 {
+            let (dice, mut runs) = (&mut Dice::seed_from_u64(seed), Vec::new());
+            while length(&runs) < 180_000 {
+                let most = *[500, 5000, 60_000].choose(dice).unwrap();
+                runs.push((dice.random_range(1..most), Some(1)));
+            }
+            assert_eq!(judge(&runs, &[]), Failed, "seed {seed}: {runs:?}");
         }
     }
 

@@ -13,6 +13,7 @@ mod setup;
 mod starting;
 mod stopping;
 mod templates;
+mod trial;
 
 use super::{
     Power, StopReason, World,
@@ -35,6 +36,7 @@ pub struct Services {
     tests: templates::Tests,
     quiet: quiet::Quiet,
     dates: dates::Dates,
+    trial: Option<trial::Trial>,
     /// When a fault last began or ended.
     last_fault_ns: u64,
     /// Every command had ended before the `duration` was over.
@@ -134,9 +136,7 @@ impl World {
             self.start_services(now_ns);
             self.await_setup(now_ns);
             self.run_tests(now_ns);
-            if self.goes_on_for_its_format() {
-                self.services.quiet.last_for_good();
-            }
+            self.begin_trial_if_due();
         }
     }
 

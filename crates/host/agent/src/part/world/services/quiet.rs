@@ -4,7 +4,6 @@ use super::{
     super::life::{Author, Command, Life},
     World,
 };
-use lockstep_device::NEVER;
 use lockstep_episode::{Action, Fault, Signal};
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +24,6 @@ pub struct Quiet {
 impl Quiet {
     pub fn extend_to(&mut self, until_ns: u64) {
         (self.until_ns, self.is_new) = (self.until_ns.max(until_ns), true);
-    }
-
-    pub fn last_for_good(&mut self) {
-        if self.until_ns != NEVER {
-            self.extend_to(NEVER);
-        }
     }
 
     pub fn note_spell(&mut self, from_ns: u64, until_ns: u64) {
@@ -74,7 +67,8 @@ impl World {
         let ending = (0..).zip(&self.lives).filter(|(_, life)| life.is_running() && life.signaller() != Author::Itself);
         self.services.quiet.ending = ending.map(|(member, _)| member).collect();
         let (plan, mut undoings) = (self.plan.clone(), self.steps_back(now_ns));
-        for (fault, origin) in Vec::from_iter(self.faults_in_force().map(|(fault, origin)| (fault.clone(), origin))) {
+        let lasting = self.faults_in_force().filter(|(fault, _)| self.may_undo(fault));
+        for (fault, origin) in Vec::from_iter(lasting.map(|(fault, origin)| (fault.clone(), origin))) {
             if self.services.tests.forbid_faults() {
                 self.note_undone_early(&fault, origin, UNDONE_FOR_FIRST);
             }

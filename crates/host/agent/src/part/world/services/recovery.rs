@@ -42,6 +42,14 @@ impl Errors {
         }
     }
 
+    pub fn is_watched(&self) -> bool {
+        self.watch_ns.is_some()
+    }
+
+    pub fn watch_only_a_loop(&mut self) {
+        self.watch_ns.take_if(|_| self.row.standing() == Standing::Sound);
+    }
+
     pub fn note_success(&mut self) {
         self.row.end();
         self.watch_ns = None;
@@ -61,6 +69,9 @@ impl World {
     }
 
     pub(super) fn note_error(&mut self, member: u16, code: i32, [start_ns, end_ns]: [u64; 2]) {
+        if self.has_left_behind(member) {
+            return;
+        }
         let is_disturbed = self.faults_in_force().next().is_some() || self.ended_by_signals().next().is_some();
         let is_calm = !is_disturbed && !self.is_setting_up();
         let Errors { row, last_code, watch_ns, .. } = &mut self.services.states[usize::from(member)].errors;
@@ -89,6 +100,11 @@ impl World {
         let first = looping.iter().min_by_key(|(_, spec, _)| spec.dependencies().any(|(name, _)| is_looping(name)));
         let said = looping.iter().map(|(_, spec, code)| format!("{} keeps exiting with {code}", spec.name));
         if let Some((culprit, ..)) = first {
+            if let Some(slot) = self.slot_of(*culprit) {
+                let text = "it is in a crash loop: if it only awaits a slow start, give the episode a `setup_wait` \
+                    that covers that, and if it is meant to keep exiting, give it `may_crash = true`";
+                self.members[slot].add_notice(now_ns, text);
+            }
             self.fail_everywhere(*culprit, now_ns, Vec::from_iter(said).join(", and "));
         }
     }
@@ -112,16 +128,9 @@ impl World {
         ))
     }
 
-    /// The end of a `duration` waits while there is one. Nothing would boot one that has switched itself off.
-    pub(super) fn first_unrecovered(&self) -> Option<u16> {
-        let mut watched = self.errors().filter(|(_, errors)| errors.watch_ns.is_some()).map(|(member, _)| member);
+    /// The end of a `duration` and a [trial](super::trial) wait while there is one. Nothing would boot one that has switched itself off.
+    pub(in super::super) fn first_unrecovered(&self) -> Option<u16> {
+        let mut watched = self.errors().filter(|(_, errors)| errors.is_watched()).map(|(member, _)| member);
         watched.find(|member| self.life(*member).machine() != Machine::Off { by: Author::Itself })
-    }
-
-    /// Format 4 judged a loop only with the faults undone. So a run that was stored in it goes on, if a loop is all that it owes.
-    pub(in super::super) fn goes_on_for_its_format(&self) -> bool {
-        self.plan.episode.upgraded_from == Some(4)
-            && self.looping().next().is_some()
-            && self.verdict_ns().is_some_and(|done_ns| self.debts_of_schedule(done_ns).count() == 1)
     }
 }

@@ -1,0 +1,66 @@
+//! Nobody can declare what a drawn fault does to a service. So a run that has met one tries a loop that stands at its verdict:
+//! it undoes the faults, and goes on until the service has recovered or has failed. Nothing else that comes of this counts.
+
+use super::{
+    super::{life::Life, verdict::Failure},
+    World,
+};
+use lockstep_device::NEVER;
+use lockstep_episode::Action;
+use lockstep_record::{Cause, pending::Claim};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Trial {
+    /// What else the schedule owed at the verdict. Undoing the faults neither meets that nor adds to it.
+    pub debts: Vec<Claim>,
+}
+
+impl World {
+    pub(in super::super) fn trial(&self) -> Option<&Trial> {
+        self.services.trial.as_ref()
+    }
+
+    /// Format 4 tried every service that had exited with an error of late, whatever the faults were.
+    fn tries_every_error(&self) -> bool {
+        self.plan.episode.upgraded_from == Some(4)
+    }
+
+    /// Whether the run goes on after its verdict.
+    pub(in super::super) fn awaits_trial(&self) -> bool {
+        let is_after_a_draw = || self.crash_loop().is_some() && self.lives.iter().any(Life::has_met_draw);
+        self.first_unrecovered().is_some()
+            && (self.trial().is_some()
+                || self.tries_every_error()
+                || is_after_a_draw() && !self.plan.episode.predates(4))
+    }
+
+    pub(super) fn begin_trial_if_due(&mut self) {
+        if self.trial().is_none()
+            && self.awaits_trial()
+            && let Some(done_ns) = self.verdict_ns()
+        {
+            self.services.trial = Some(Trial { debts: self.debts_of_plan(done_ns) });
+            if !self.tries_every_error() {
+                self.services.states.iter_mut().for_each(|state| state.errors.watch_only_a_loop());
+            }
+            self.services.quiet.extend_to(NEVER);
+        }
+    }
+
+    /// Whether a trial is under way, and is not of this member.
+    pub(super) fn has_left_behind(&self, member: u16) -> bool {
+        self.trial().is_some() && !self.services.states[usize::from(member)].errors.is_watched()
+    }
+
+    /// The end of the tests, or the undoing of their faults, may well end the others.
+    pub(in super::super) fn is_left_behind(&self, Failure { at_ns, member, cause, .. }: &Failure) -> bool {
+        *cause == Cause::Exited && self.has_left_behind(*member) && self.verdict_ns().is_some_and(|ns| ns < *at_ns)
+    }
+
+    /// A trial starts no verdict member again.
+    pub(super) fn may_undo(&self, fault: &Action) -> bool {
+        let is_judge = |member: u16| self.plan.episode.members[usize::from(member)].verdict;
+        !(self.trial().is_some() && fault.stops_or_starts() && fault.member().is_some_and(is_judge))
+    }
+}
