@@ -342,7 +342,9 @@ fn a_signal_to_a_verdict_member_needs_the_key_whoever_asks_for_it() {
         scratch.run(&format!("guest_faults = true\n{asker}{checker}"), crate::support::TWO_HOSTS);
         assert_eq!(scratch.report("episode")["outcome"], outcome, "{keys}");
     }
-    for (format, keys, outcome) in [(5, "drawn = true", "untried"), (4, "", "pass")] {
+    for (format, keys, outcome) in
+        [(5, "drawn = true", "untried"), (4, "", "incomplete"), (4, "expected = true", "pass"), (3, "", "pass")]
+    {
         scratch.run(&spelled_out(format, &(checker.clone() + &faults(&[(1, &hit)]) + keys)), &[]);
         assert_eq!(scratch.report("episode")["outcome"], outcome);
     }

@@ -23,7 +23,7 @@ fn a_slow_loop_is_no_pass_beside_a_standing_fault_and_fails_without_one() {
         .ends(JUDGED, "fail", "app keeps exiting with 2")
         .ends(&with_faults(link), "incomplete", "`may_crash = true`")
         .ends(&with_faults("{at = '1s', kill = 'db'}"), "incomplete", "app keeps exiting with 2")
-        .ends(&with_faults("{at = '1s', kill = 'db', drawn = true}"), "untried", "app keeps exiting with 2");
+        .ends(&with_faults("{at = '1s', kill = 'db', drawn = true}"), "fail", "app keeps exiting with 2");
 }
 
 #[test]

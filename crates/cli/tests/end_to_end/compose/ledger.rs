@@ -548,8 +548,10 @@ fn no_exit_after_the_verdict_counts_but_the_end_of_a_duration_awaits_a_recovery(
         (service("sleep 15; false", json!({})), service("mkdir /once; sleep 15; false", json!({"restart": "always"})));
     let keys = "fork_at = '0s'\nservice.tests.verdict = true";
     let scratch = project(json!({"app": app("sleep 1d"), "tests": tests, "worker": worker, "looping": looping}), &[]);
-    scratch.ends(keys, "pass", "");
-    project(json!({"app": app("sleep 15; false"), "tests": tests, "worker": worker}), &[]).ends(keys, "pass", "");
+    scratch.ends(keys, "pass", "").ends_in_format_4(keys, "pass", "");
+    project(json!({"app": app("sleep 15; false"), "tests": tests, "worker": worker}), &[])
+        .ends(keys, "pass", "")
+        .ends_in_format_4(keys, "fail", "app exited with 1");
     let services = json!({"app": app("sleep 15; false"), "other": service("sleep 1d", json!({}))});
     project(services, &[]).ends("fork_at = '0s'\nduration = '10s'", "fail", "app exited with 1");
 }
