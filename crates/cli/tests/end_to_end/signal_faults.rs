@@ -382,3 +382,18 @@ fn a_check_after_an_expected_kill_of_a_writer_counts() {
         assert_eq!(scratch.report("episode")["outcome"], outcome);
     }
 }
+
+#[test]
+fn a_signal_to_a_check_that_a_verdict_member_runs_elsewhere_must_be_expected() {
+    let (scratch, hit) = (Scratch::new(), signal("db", "sleep", "KILL"));
+    for (script, fault, outcome) in [
+        ("(sleep 9 && false) & wait", hit.clone(), "incomplete"),
+        ("(sleep 9 && false) & wait", expected(&hit), "pass"),
+        ("sleep 9 > /dev/null 2>&1 &", hit.clone(), "pass"),
+    ] {
+        let driver = verdict_member("m", &["sh", "-c", "/run/lockstep/exec db sh -c \"$0\"; sleep 9", script]);
+        let members = driver + &member("db", &["tail", "-f", "/dev/null"]);
+        scratch.run(&format!("guest_faults = true\n{members}{}", faults(&[(5, &fault)])), crate::support::TWO_HOSTS);
+        assert_eq!(scratch.report("episode")["outcome"], outcome, "{script} {fault}");
+    }
+}

@@ -59,3 +59,37 @@ fn a_loop_during_a_long_set_up_fails_nothing() {
     }
     scratch.ends(JUDGED, "fail", "app keeps exiting").ends_in_format_4(JUDGED, "pass", "");
 }
+
+#[test]
+fn a_loop_after_a_drawn_fault_is_tried_with_the_faults_undone() {
+    let again = json!({"restart": "always"});
+    let client =
+        |server| format!("sleep 0.1; while timeout 1 wget -qO/dev/null {server}/hostname; do sleep 5; done; false");
+    let services = json!({
+        "db": service("httpd -f -h /etc", json!({})),
+        "client": service(&client("db"), again.clone()),
+        "locked": service("mkdir /lock || exit 3; sync; sleep 1d", again.clone()),
+        "worker": service(&client("tests"), again),
+        "fragile": service(&client("tests"), json!({})),
+        "spare": service("sleep 1d", json!({})),
+        "tests": service("httpd -h /etc; sleep 40", json!({})),
+    });
+    let scratch = project(services, &[]);
+    let late = "{at = '1m', kill = 'tests', drawn = true}";
+    for (fault, more, outcome, words) in [
+        ("kill = 'db'", "", "pass", ""),
+        ("partition = [['db'], ['client']]", "", "pass", ""),
+        ("kill = 'db'", late, "untried", "the verdict came before the fault"),
+        ("relaunch = 'locked'", "", "fail", "locked keeps exiting with 3"),
+        ("relaunch = 'locked'", late, "fail", "locked keeps exiting with 3"),
+    ] {
+        let faults = format!("{{at = '0s', kill = 'spare'}}, {{at = '20s', {fault}, drawn = true}}, {more}");
+        scratch.ends(&with_faults(&faults), outcome, words);
+        scratch.lockstep(&["replay", "out/e"]).exits((outcome != "pass").into());
+    }
+}
+
+#[test]
+fn a_stored_episode_still_fails_for_a_loop_that_had_only_begun_at_its_verdict() {
+    app_and_tests("sleep 20; exit 2", "sleep 30").ends_in_format_4(JUDGED, "fail", "app keeps exiting with 2");
+}
