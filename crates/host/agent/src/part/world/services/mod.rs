@@ -69,6 +69,7 @@ impl Services {
         let new = Self::new(episode);
         (self.states.len(), &self.volumes) == (new.states.len(), &new.volumes)
             && self.setup.is_possible(now_ns)
+            && self.trial.as_ref().is_none_or(|trial| self.are_used() && trial.is_possible())
             && self.tests.are_possible(self.states.len())
     }
 }

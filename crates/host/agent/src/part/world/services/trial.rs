@@ -16,6 +16,12 @@ pub struct Trial {
     pub debts: Vec<Claim>,
 }
 
+impl Trial {
+    pub fn is_possible(&self) -> bool {
+        self.debts.iter().all(|debt| debt.culprit.is_none())
+    }
+}
+
 impl World {
     pub(in super::super) fn trial(&self) -> Option<&Trial> {
         self.services.trial.as_ref()
