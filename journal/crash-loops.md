@@ -27,7 +27,7 @@ The cost is that a client which keeps exiting beside a server that was left down
 
 ## What it cannot see
 
-A loop whose every run meets the beginning or end of some fault has no error that counts. Nor is a service looping while it is in a run that is twice as long as its last two, and a recurring run of over a minute keeps it from failing. A loop that has had only two errors by a verdict member's exit passes.
+A loop whose every run meets the beginning or end of some fault has no error that counts, so pytest [passes it](bugs/crash-loop-among-frequent-faults-passes.md). Nor is a service looping while it is in a run that is twice as long as its last two, and a recurring run of over a minute keeps it from failing. A loop that has had only two errors by a verdict member's exit passes.
 
 ## What a tester found
 
@@ -38,15 +38,18 @@ The tester was a model that wrote none of the rule. It ran the same files on 0ff
 | a sweep of 12 over a server whose stale lock keeps it from starting after a `kill`, beside a verdict service | 6 fail | exit 0, "6 missed a fault" | 6 fail |
 | a search of the same file | 1 failure, in branch 1 | none in 215 branches, exit 0 | 1 failure |
 | a server that always exits after 1 to 32 s, drawn, in 12 runs of 5 minutes | 12 fail | 3 pass, 4 `incomplete` | 12 fail |
+| a server that always exits after 12 s, while another service is relaunched every 10 s | fail | pass | fail |
 
 **[A loop after a drawn fault is tried](bugs/search-misses-a-crash-loop-beside-a-verdict-service.md).** The rule has the user declare what a fault does to a client, but nobody can declare that of a draw. Three answers were weighed:
 
 - `untried`, as first built, loses the commonest finding of a search of power losses.
 - `incomplete` makes a sweep exit with 1 for each sound client whose server is down at the verdict, and a search still neither shrinks nor reports the real loop.
-- Undoing the faults and waiting tells the two apart. It brings back a part of 0ff946fc's experiment, in `services/trial.rs`, but only for a run that could not have passed and only for the services that were looping.
+- Undoing the faults and waiting tells the two apart. It brings back a part of 0ff946fc's experiment, in `services/trial.rs`, but only for the services that have had three errors in a row.
   None of the six scripts gets there. What else the run owed is fixed at the verdict, which replaces 0ff946fc's guess at which members were booted late.
 
 The third was chosen. Its cost is [a false failure](bugs/drawn-loop-of-a-service-that-needs-the-tests-fails.md) that 0ff946fc had too. Stored episodes of format 4 take the same path for any late error, so their failures stay failures.
+
+**[Errors that faults excuse are tried too](bugs/crash-loop-among-frequent-faults-passes.md).** To count them would make a run `incomplete` for each sound client that exits once at each of three outages. To wait tells those apart as well.
 
 **[A short run forgives no errors](bugs/crash-loop-with-uneven-runs-passes.md).** The drawn timelines had only loops whose runs differ by less than a factor of two, which is just what the rule catches.
 

@@ -93,3 +93,11 @@ fn a_loop_after_a_drawn_fault_is_tried_with_the_faults_undone() {
 fn a_stored_episode_still_fails_for_a_loop_that_had_only_begun_at_its_verdict() {
     app_and_tests("sleep 20; exit 2", "sleep 30").ends_in_format_4(JUDGED, "fail", "app keeps exiting with 2");
 }
+
+#[test]
+fn errors_that_faults_excuse_are_tried_at_the_verdict() {
+    let faults = with_faults(&String::from_iter((1..7).map(|it| format!("{{at = '{it}0s', relaunch = 'db'}},"))));
+    app_and_tests("sleep 12; exit 2", "sleep 65").ends(&faults, "fail", "app keeps exiting with 2");
+    let scratch = app_and_tests("sleep 12; [ $(cut -d. -f1 /proc/uptime) -lt 65 ] && exit 2; sleep 1d", "sleep 65");
+    scratch.ends(&faults, "pass", "");
+}

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Errors {
     row: Row,
+    /// The same with the errors that a fault excuses.
+    whole_row: Row,
     last_code: i32,
     /// Until a run has lasted this long, the end of a `duration` waits to see whether a loop comes of the last.
     watch_ns: Option<u64>,
@@ -38,6 +40,7 @@ impl Errors {
     pub fn note_time(&mut self, life: &Life, now_ns: u64) {
         if let Some(ran_ns) = now_ns.checked_sub(self.lasts_from_ns(life)) {
             self.row.note_lasting(ran_ns);
+            self.whole_row.note_lasting(ran_ns);
             self.watch_ns.take_if(|watch_ns| *watch_ns <= ran_ns);
         }
     }
@@ -46,12 +49,18 @@ impl Errors {
         self.watch_ns.is_some()
     }
 
-    pub fn watch_only_a_loop(&mut self) {
-        self.watch_ns.take_if(|_| self.row.standing() == Standing::Sound);
+    /// It is looping, or would be if no fault excused an error.
+    pub fn may_be_looping(&self) -> bool {
+        self.is_watched() && self.row.standing().max(self.whole_row.standing()) > Standing::Sound
+    }
+
+    pub fn stop_watching(&mut self) {
+        self.watch_ns = None;
     }
 
     pub fn note_success(&mut self) {
         self.row.end();
+        self.whole_row.end();
         self.watch_ns = None;
     }
 }
@@ -74,8 +83,9 @@ impl World {
         }
         let is_disturbed = self.faults_in_force().next().is_some() || self.ended_by_signals().next().is_some();
         let is_calm = !is_disturbed && !self.is_setting_up();
-        let Errors { row, last_code, watch_ns, .. } = &mut self.services.states[usize::from(member)].errors;
+        let Errors { row, whole_row, last_code, watch_ns, .. } = &mut self.services.states[usize::from(member)].errors;
         row.note_error(Error { start_ns, end_ns, last_fault_ns: self.services.last_fault_ns, is_calm });
+        whole_row.note_error(Error { start_ns, end_ns, last_fault_ns: 0, is_calm: false });
         // One error says nothing of a loop's pace.
         let pace_ns = if row.errors() > 1 { row.sound_run_ns() } else { 0 };
         (*last_code, *watch_ns) = (code, Some(pace_ns.max(self.plan.episode.recovery_ns())));

@@ -1,9 +1,11 @@
-//! Nobody can declare what a drawn fault does to a service. So a run that has met one tries a loop that stands at its verdict:
-//! it undoes the faults, and goes on until the service has recovered or has failed. Nothing else that comes of this counts.
+//! Nobody can declare what a drawn fault does to a service, and a fault in each of its runs excuses all its errors. So a run tries
+//! such a service at its verdict: it undoes the faults, and goes on until the service has recovered or has failed.
+//! What becomes of the others does not count.
 
 use super::{
     super::{life::Life, verdict::Failure},
     World,
+    recovery::Errors,
 };
 use lockstep_device::NEVER;
 use lockstep_episode::Action;
@@ -34,11 +36,12 @@ impl World {
 
     /// Whether the run goes on after its verdict.
     pub(in super::super) fn awaits_trial(&self) -> bool {
-        let is_after_a_draw = || self.crash_loop().is_some() && self.lives.iter().any(Life::has_met_draw);
-        self.first_unrecovered().is_some()
-            && (self.trial().is_some()
-                || self.tries_every_error()
-                || is_after_a_draw() && !self.plan.episode.predates(4))
+        let is_in_doubt = || {
+            self.services.states.iter().any(|state| state.errors.may_be_looping())
+                && (self.crash_loop().is_none() || self.lives.iter().any(Life::has_met_draw))
+                && !self.plan.episode.predates(4)
+        };
+        self.first_unrecovered().is_some() && (self.trial().is_some() || self.tries_every_error() || is_in_doubt())
     }
 
     pub(super) fn begin_trial_if_due(&mut self) {
@@ -48,7 +51,8 @@ impl World {
         {
             self.services.trial = Some(Trial { debts: self.debts_of_plan(done_ns) });
             if !self.tries_every_error() {
-                self.services.states.iter_mut().for_each(|state| state.errors.watch_only_a_loop());
+                let all = self.services.states.iter_mut().map(|state| &mut state.errors);
+                all.filter(|errors| !errors.may_be_looping()).for_each(Errors::stop_watching);
             }
             self.services.quiet.extend_to(NEVER);
         }
