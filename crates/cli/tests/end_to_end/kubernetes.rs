@@ -79,14 +79,16 @@ fn the_table_gives_a_cluster_whose_boot_is_shared_and_kept_and_whose_runs_replay
         mkdir -p images root/bin && cp /bin/busybox root/bin && install -d -m 1777 root/tmp
         for applet in $(busybox --list); do [ -e "root/bin/$applet" ] || ln -s busybox "root/bin/$applet"; done
         {make:?} busybox:local root '["sh"]' > images/busybox.tar
-        {make:?} registry.example/acme/shop:dev root '["true"]' > images/shop.tar"#,
+        {make:?} registry.example/acme/shop:dev root '["true"]' > images/shop.tar
+        skopeo --insecure-policy copy --quiet --digestfile digest docker-archive:images/shop.tar oci:images/pinned
+        sed -i "s/DIGEST/$(cat digest)/" project/kind.toml"#,
         episodes = repository("crates/cli/tests/kubernetes"),
         make = repository("examples/kubernetes/make-image.sh"),
     ));
     let run = |path: &str| scratch.lockstep(&["run", path, "--images", "images"]);
     let first = run("project").exits(0);
     assert!(first.stderr.contains("Building the image of a Kubernetes"), "{}", first.stderr);
-    assert!(first.stdout.contains("4 passed") && first.stdout.contains("from 1 boot"), "{}", first.stdout);
+    assert!(first.stdout.contains("5 passed") && first.stdout.contains("from 2 boots"), "{}", first.stdout);
     assert_eq!(scratch.stdout("watch", "test"), "0 of 30 watches were broken\n");
     assert!(scratch.read("out/shop/test.stderr").contains(r#"Is "registry.example/acme/lost:dev" in `images`"#));
     let boot = scratch.report("shop")["boot"].clone();

@@ -2,10 +2,12 @@
 //!
 //! Each key of a kind file is honoured, or is known to change nothing inside a cluster, or is refused by name.
 
-use crate::steps::text_of;
+use crate::{
+    patches::{self, JsonPatch, Patch},
+    steps::text_of,
+};
 use lockstep_episode::{GuestFile, Invalid, Kubernetes, Source, plain_path};
 use serde::{Deserialize, de::IgnoredAny};
-use serde_json::Value;
 use std::{
     collections::BTreeMap,
     fs,
@@ -23,6 +25,7 @@ pub enum Role {
 pub struct Layout {
     pub name: String,
     pub nodes: Vec<Node>,
+    pub is_dual_stack: bool,
     pub pod_subnet: String,
     pub service_subnet: String,
     pub proxy_mode: String,
@@ -41,20 +44,6 @@ pub struct Node {
     pub ports: BTreeMap<u16, u16>,
     /// The cluster's, and then its own.
     pub patches: Vec<Patch>,
-}
-
-/// A change to those of kubeadm's documents that are of a kind.
-#[derive(Clone)]
-pub struct Patch {
-    pub kind: String,
-    pub api_version: Option<String>,
-    pub change: Change,
-}
-
-#[derive(Clone)]
-pub enum Change {
-    Merge(Value),
-    Json6902(json_patch::Patch),
 }
 
 #[derive(Default, Deserialize)]
@@ -127,22 +116,8 @@ struct PortMapping {
     protocol: Option<String>,
 }
 
-#[derive(Clone, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct JsonPatch {
-    #[serde(default)]
-    group: String,
-    version: String,
-    kind: String,
-    patch: String,
-}
-
 pub fn refusal(message: impl AsRef<str>, help: impl Into<String>) -> Invalid {
     Invalid::new("config", format!("in the kind file, {}", message.as_ref()), help)
-}
-
-fn yaml<T: serde::de::DeserializeOwned>(text: &str, what: &str) -> Result<T, Invalid> {
-    serde_saphyr::from_str(text).map_err(|error| refusal(format!("{what} cannot be read: {error}"), "correct it"))
 }
 
 impl Layout {
@@ -165,13 +140,29 @@ impl Layout {
         if nodes.iter().all(|node| node.role != Role::ControlPlane) {
             return Err(Invalid::new("control_planes", "the cluster has no control plane", "give it one, or three"));
         }
-        let common = patches(&file.kubeadm_config_patches, &file.json_patches)?;
+        let common = patches::read(&file.kubeadm_config_patches, &file.json_patches)?;
         let File { name, networking, feature_gates, runtime_config, .. } = file;
+        let is_dual_stack = match asked.ip_family.as_deref().or(networking.ip_family.as_deref()).unwrap_or("ipv4") {
+            "ipv4" => false,
+            "dual" => true,
+            other if asked.ip_family.is_none() => {
+                return Err(refusal(format!("`ipFamily` cannot be {other}"), "use ipv4 or dual"));
+            }
+            other => {
+                return Err(Invalid::new(
+                    "ip_family",
+                    format!("`ip_family` cannot be {other}"),
+                    "use \"ipv4\" or \"dual\"",
+                ));
+            }
+        };
+        let subnets = |v4: &str, v6: &str| if is_dual_stack { format!("{v4},{v6}") } else { v4.to_owned() };
         Ok(Self {
+            is_dual_stack,
             name: name.unwrap_or("kind".into()),
             nodes: nodes.into_iter().map(|node| node.resolve(&common, asked)).collect::<Result<_, _>>()?,
-            pod_subnet: networking.pod_subnet.unwrap_or("10.244.0.0/16".into()),
-            service_subnet: networking.service_subnet.unwrap_or("10.96.0.0/16".into()),
+            pod_subnet: networking.pod_subnet.unwrap_or(subnets("10.244.0.0/16", "fd00:10:244::/56")),
+            service_subnet: networking.service_subnet.unwrap_or(subnets("10.96.0.0/16", "fd00:10:96::/112")),
             proxy_mode: networking.kube_proxy_mode.unwrap_or("iptables".into()),
             api_port: chosen_port(networking.api_server_port),
             feature_gates,
@@ -189,17 +180,17 @@ impl File {
     fn read(path: &Path) -> Result<Self, Invalid> {
         let text =
             fs::read_to_string(path).map_err(|error| Invalid::new("config", error.to_string(), "name a kind file"))?;
-        let file: Self = yaml(&text, "something")?;
+        let file: Self = serde_saphyr::from_str(&text)
+            .map_err(|error| refusal(error.to_string().trim_start_matches("error: "), "correct it"))?;
         if (&*file.kind, &*file.api_version) != ("Cluster", "kind.x-k8s.io/v1alpha4") {
             return Err(refusal(
                 "`kind` and `apiVersion` are not Cluster and kind.x-k8s.io/v1alpha4",
                 "name a kind file",
             ));
         }
-        let Networking { ip_family, disable_default_cni, dns_search, .. } = &file.networking;
+        let Networking { disable_default_cni, dns_search, .. } = &file.networking;
         let from_images = "remove it: pods get what is in `images`, under the same names";
         let lacking = [
-            ("ipFamily", ip_family.as_ref().is_some_and(|family| family != "ipv4"), "use ipv4"),
             ("disableDefaultCNI", *disable_default_cni, "remove it: the default network enforces NetworkPolicy"),
             ("dnsSearch", !dns_search.is_empty(), "remove it"),
             ("containerdConfigPatches", !file.containerd_config_patches.is_empty(), from_images),
@@ -235,7 +226,7 @@ impl NodeEntry {
             labels: self.labels,
             files: self.extra_mounts.iter().map(|mount| mount.resolve(&asked.folder)).collect::<Result<_, _>>()?,
             ports: ports.into_iter().flatten().collect(),
-            patches: [common, &patches(&self.kubeadm_config_patches, &self.json_patches)?].concat(),
+            patches: [common, &patches::read(&self.kubeadm_config_patches, &self.json_patches)?].concat(),
         })
     }
 }
@@ -275,24 +266,4 @@ impl PortMapping {
         }
         Ok(chosen_port(self.host_port).map(|port| (port, self.container_port)))
     }
-}
-
-fn patches(merging: &[String], json: &[JsonPatch]) -> Result<Vec<Patch>, Invalid> {
-    let mut all = Vec::new();
-    for text in merging {
-        let unreadable =
-            |error| refusal(format!("one of `kubeadmConfigPatches` cannot be read: {error}"), "correct it");
-        for patch in serde_saphyr::from_multiple::<Value>(text).map_err(unreadable)? {
-            let [kind, api_version] = ["kind", "apiVersion"].map(|key| patch[key].as_str().map(str::to_owned));
-            all.push(Patch { kind: kind.unwrap_or_default(), api_version, change: Change::Merge(patch) });
-        }
-    }
-    for JsonPatch { group, version, kind, patch } in json {
-        let operations = serde_json::from_value(yaml(patch, "one of `kubeadmConfigPatchesJSON6902`")?);
-        let operations =
-            operations.map_err(|error| refusal(format!("a JSON patch cannot be read: {error}"), "correct it"))?;
-        let api_version = Some(format!("{group}/{version}"));
-        all.push(Patch { kind: kind.clone(), api_version, change: Change::Json6902(operations) });
-    }
-    Ok(all)
 }

@@ -1,14 +1,16 @@
 //! A node's configuration for kubeadm. It has the form v1beta3, as kind's has, so that users' patches apply as they are.
 
-use crate::kind::{self, Change, Layout, Patch, Role, refusal};
-use ipnet::Ipv4Net;
+use crate::{
+    kind::{self, Layout, Role, refusal},
+    patches::{self, V1BETA3},
+};
+use ipnet::IpNet;
 use lockstep_episode::{Invalid, Member, member_address};
 use lockstep_node_plan::{self as plan, API_PORT, PODS_RESOLV_CONF};
-use serde::Deserialize;
+use lockstep_routing::cluster::member_v6;
 use serde_json::{Value, json};
-use std::{collections::BTreeMap, fmt::Display, net::Ipv4Addr};
+use std::{collections::BTreeMap, fmt::Display};
 
-const KUBEADM: &str = "kubeadm.k8s.io/v1beta3";
 /// It is good only inside the episode. It never expires, so that a node can join at any time.
 const TOKEN: &str = "abcdef.0123456789abcdef";
 
@@ -26,14 +28,16 @@ pub fn configure(
     layout: &Layout,
     node: &kind::Node,
     member: &Member,
-    address: Ipv4Addr,
+    index: u16,
     api: &str,
 ) -> Result<plan::Node, Invalid> {
+    let address = member_address(index);
+    let addresses = if layout.is_dual_stack { format!("{address},{}", member_v6(index)) } else { address.to_string() };
     let mut labels = node.labels.clone();
     labels.extend(member.zone.clone().map(|zone| ("topology.kubernetes.io/zone".to_owned(), zone)));
     let mut registration = json!({
         "criSocket": "unix:///run/containerd/containerd.sock",
-        "kubeletExtraArgs": flags([("node-ip", Some(address.to_string())), ("node-labels", listed(&labels))]),
+        "kubeletExtraArgs": flags([("node-ip", Some(addresses)), ("node-labels", listed(&labels))]),
     });
     if layout.nodes.iter().all(|node| node.role == Role::ControlPlane) {
         registration["taints"] = json!([]);
@@ -43,7 +47,7 @@ pub fn configure(
     let gates = ("feature-gates", listed(&layout.feature_gates));
     let mut documents = vec![
         json!({
-            "apiVersion": KUBEADM,
+            "apiVersion": V1BETA3,
             "kind": "ClusterConfiguration",
             "clusterName": layout.name,
             "controlPlaneEndpoint": endpoint,
@@ -56,7 +60,7 @@ pub fn configure(
             "networking": { "podSubnet": layout.pod_subnet, "serviceSubnet": layout.service_subnet, "dnsDomain": "cluster.local" },
         }),
         json!({
-            "apiVersion": KUBEADM,
+            "apiVersion": V1BETA3,
             "kind": "InitConfiguration",
             "bootstrapTokens": [{ "token": TOKEN, "ttl": "0s" }],
             "localAPIEndpoint": own_endpoint,
@@ -84,7 +88,7 @@ pub fn configure(
         }),
     ];
     let mut join = json!({
-        "apiVersion": KUBEADM,
+        "apiVersion": V1BETA3,
         "kind": "JoinConfiguration",
         "discovery": { "bootstrapToken": { "apiServerEndpoint": endpoint, "token": TOKEN, "unsafeSkipCAVerification": true } },
         "nodeRegistration": registration,
@@ -94,33 +98,10 @@ pub fn configure(
         join["controlPlane"] = json!({ "localAPIEndpoint": own_endpoint });
     }
     documents.push(join);
-    node.patches.iter().try_for_each(|patch| apply(patch, &mut documents))?;
+    patches::apply(&node.patches, &mut documents)?;
     documents.iter().try_for_each(check)?;
     let join = documents.pop().expect("it was just added");
     Ok(plan::Node { name: member.name.clone(), address, init: documents, join })
-}
-
-/// kind passes over a patch that matches no document. That is a mistake, or else is meant for another release.
-fn apply(Patch { kind, api_version, change }: &Patch, documents: &mut [Value]) -> Result<(), Invalid> {
-    let Some(document) = documents.iter_mut().find(|document| document["kind"] == **kind) else {
-        return Err(refusal(
-            format!("a patch is for the kind `{kind}`, which kubeadm does not have"),
-            "correct or remove it",
-        ));
-    };
-    if let Some(version) = api_version.as_ref().filter(|version| document["apiVersion"] != ***version) {
-        return Err(refusal(
-            format!("a patch of {kind} is for {version}"),
-            format!("write it for {}", document["apiVersion"]),
-        ));
-    }
-    match change {
-        Change::Merge(patch) => json_patch::merge(document, patch),
-        Change::Json6902(patch) => json_patch::patch(document, patch).map_err(|error| {
-            refusal(format!("a JSON patch of {kind} does not apply: {error}"), "write it as a merge patch")
-        })?,
-    }
-    Ok(())
 }
 
 /// Refuses what a patch has asked for and a node cannot do.
@@ -150,29 +131,36 @@ fn check(document: &Value) -> Result<(), Invalid> {
     }
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
 pub struct Networking {
-    pub pod_subnet: String,
-    pub service_subnet: String,
+    pub pod_subnets: Vec<IpNet>,
+    pub service_subnets: Vec<IpNet>,
     pub dns_domain: String,
 }
 
 impl Networking {
     /// As the first control plane has it, with its patches.
-    pub fn of(first: &plan::Node) -> Result<Self, Invalid> {
-        let networking = Self::deserialize(&first.init[0]["networking"]);
-        let networking =
-            networking.map_err(|error| refusal(format!("a patch spoils `networking`: {error}"), "correct it"))?;
-        let members = Ipv4Net::new(member_address(0), 24).expect("the length is valid").trunc();
-        for (key, subnet) in [("podSubnet", &networking.pod_subnet), ("serviceSubnet", &networking.service_subnet)] {
-            if !subnet.parse().is_ok_and(|subnet: Ipv4Net| !subnet.contains(&members) && !members.contains(&subnet)) {
-                return Err(refusal(
-                    format!("`{key}` cannot be {subnet}"),
-                    format!("use one IPv4 subnet, apart from the members' {members}"),
-                ));
-            }
-        }
-        Ok(networking)
+    pub fn of(first: &plan::Node, layout: &Layout) -> Result<Self, Invalid> {
+        let text = |key: &str| first.init[0]["networking"][key].as_str().unwrap_or_default();
+        let members = [IpNet::new_assert(member_address(0).into(), 24), IpNet::new_assert(member_v6(0).into(), 64)];
+        let members = Vec::from_iter(members[..1 + usize::from(layout.is_dual_stack)].iter().map(IpNet::trunc));
+        let subnets = |key: &str| {
+            let subnets = text(key).split(',').map(|subnet| subnet.trim().parse().ok()).collect::<Option<Vec<IpNet>>>();
+            let fits = |(own, members): (&IpNet, &IpNet)| {
+                own.addr().is_ipv4() == members.addr().is_ipv4() && !own.contains(members) && !members.contains(own)
+            };
+            subnets
+                .filter(|subnets| subnets.len() == members.len() && subnets.iter().zip(&members).all(fits))
+                .ok_or_else(|| {
+                    let help = format!(
+                        "give a subnet for each family of `ipFamily`, IPv4 first, apart from the members' {members:?}"
+                    );
+                    refusal(format!("`{key}` cannot be {:?}", text(key)), help)
+                })
+        };
+        Ok(Self {
+            pod_subnets: subnets("podSubnet")?,
+            service_subnets: subnets("serviceSubnet")?,
+            dns_domain: text("dnsDomain").into(),
+        })
     }
 }

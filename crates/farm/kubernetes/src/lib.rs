@@ -7,6 +7,7 @@ mod cache;
 mod kind;
 mod kubeadm;
 mod node_image;
+mod patches;
 mod staging;
 mod steps;
 mod supply;
@@ -42,17 +43,17 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
     let (api, api_name) =
         balancer.as_ref().map_or((control_planes[0], &nodes[control_planes[0]].name), |it| (nodes.len(), &it.name));
     let configure =
-        |index: usize| kubeadm::configure(&layout, &layout.nodes[index], &nodes[index], address(index), api_name);
+        |index: usize| kubeadm::configure(&layout, &layout.nodes[index], &nodes[index], index as u16, api_name);
     let plans = (0..nodes.len()).map(configure).collect::<Result<Vec<_>, _>>()?;
-    let kubeadm::Networking { pod_subnet, service_subnet, dns_domain } =
-        kubeadm::Networking::of(&plans[control_planes[0]])?;
+    let kubeadm::Networking { pod_subnets, service_subnets, dns_domain } =
+        kubeadm::Networking::of(&plans[control_planes[0]], &layout)?;
     let cluster = plan::Cluster {
         name: layout.name.clone(),
         control_planes: control_planes.iter().copied().map(address).collect(),
         api: address(api),
         registry: address(nodes.len() + balancer.iter().len()),
-        pod_subnet,
-        service_subnet,
+        pod_subnets,
+        service_subnets,
         dns_domain,
     };
 
@@ -127,14 +128,11 @@ fn named_nodes(asked: &Kubernetes, layout: &Layout) -> Result<Vec<Member>, Inval
 
 fn image_names(asked: &Kubernetes) -> Result<Vec<String>, Invalid> {
     for name in &asked.images {
-        let refuse = |message: String, help: &str| Invalid::new("images", message, help);
-        let parsed = name.parse::<Reference>();
-        let parsed = parsed
-            .map_err(|error| refuse(format!("`{name}` is no name of an image: {error}"), "write it as a pod does"))?;
-        if parsed.digest().is_some() {
-            return Err(refuse(
-                format!("pods cannot pull `{name}` by its digest"),
-                "name it by a tag, here and in the pods",
+        if let Err(error) = name.parse::<Reference>() {
+            return Err(Invalid::new(
+                "images",
+                format!("`{name}` is no name of an image: {error}"),
+                "write it as a pod does",
             ));
         }
     }

@@ -6,7 +6,7 @@ use crate::{
     node_image, plan_of, staging,
 };
 use lockstep_episode::{Episode, GuestFile, Member, Source};
-use lockstep_node_plan::{PROGRAM, Plan, archive_path};
+use lockstep_node_plan::{PROGRAM, Plan, archive_path, manifests_path};
 use lockstep_oci::Images;
 use std::{
     collections::{HashMap, HashSet},
@@ -37,6 +37,14 @@ fn lacks(member: &Member, path: &str) -> bool {
 
 fn give(member: &mut Member, path: &str, source: PathBuf) {
     member.files.push(GuestFile { path: path.to_owned(), source: Source::Local(source) });
+}
+
+/// The file is in Lockstep's own cache of images.
+fn with_fixed_time(path: PathBuf) -> io::Result<PathBuf> {
+    if path.metadata()?.modified()? != fixed_time() {
+        File::open(&path)?.set_modified(fixed_time())?;
+    }
+    Ok(path)
 }
 
 fn finish_program(path: &Path) -> io::Result<()> {
@@ -76,6 +84,9 @@ impl<'a> Supplier<'a> {
                 Some(Plan::Registry(names)) => {
                     for (nth, name) in names.iter().enumerate() {
                         give(member, &archive_path(nth), self.archive(name, images).await?);
+                        if let Some(manifests) = images.manifests_of(name).await? {
+                            give(member, &manifests_path(nth), with_fixed_time(manifests)?);
+                        }
                     }
                 }
                 Some(Plan::Test(..)) => {
@@ -100,11 +111,7 @@ impl<'a> Supplier<'a> {
                 "pods cannot use {path} for `{name}`: it is a root folder\n help: {help}"
             )));
         }
-        // It is Lockstep's own copy.
-        if path.metadata()?.modified()? != fixed_time() {
-            File::open(&path)?.set_modified(fixed_time())?;
-        }
-        Ok(path)
+        with_fixed_time(path)
     }
 
     /// The folders in which the test and its steps run are a project's, and lose what git ignores. All else was named.

@@ -163,8 +163,8 @@ nodes:
     let ((cluster, worker), (_, control)) = (node(&episode, 0), node(&episode, 1));
     assert_eq!(episode.member_names()[..2], ["shop-worker", "shop-control-plane"]);
     assert_eq!(
-        (cluster.api, &*cluster.pod_subnet, &*cluster.dns_domain),
-        (member_address(1), "10.50.0.0/16", "shop.local")
+        (cluster.api, cluster.pod_subnets, &*cluster.dns_domain),
+        (member_address(1), vec!["10.50.0.0/16".parse().unwrap()], "shop.local")
     );
     let api_server = json!({
         "certSANs": ["localhost", "127.0.0.1", "shop.example"],
@@ -181,9 +181,33 @@ nodes:
 }
 
 #[test]
+fn patches_choose_kubeadms_form_and_add_to_its_flags() {
+    let patch = |version: &str, flags: &str| {
+        let flags = format!("nodeRegistration: {{ kubeletExtraArgs: {flags} }}");
+        format!("- '{{ kind: JoinConfiguration, apiVersion: kubeadm.k8s.io/{version}, {flags} }}'\n")
+    };
+    let (earlier, later) = (patch("v1beta3", "{ v: three }"), patch("v1beta4", "[{ name: v, value: four }]"));
+    let form = |patches: &str| {
+        let join = node(&of_kind_file(&format!("kubeadmConfigPatches:\n{patches}")).unwrap(), 0).1.join;
+        json!([join["apiVersion"], join["nodeRegistration"]["kubeletExtraArgs"]])
+    };
+    let listed = json!([{ "name": "node-ip", "value": "10.0.0.1" }, { "name": "v", "value": "four" }]);
+    assert_eq!(form(&later), json!(["kubeadm.k8s.io/v1beta4", listed]));
+    assert_eq!(form(&(earlier + &later)), json!(["kubeadm.k8s.io/v1beta3", { "node-ip": "10.0.0.1", "v": "three" }]));
+}
+
+#[test]
+fn dual_stack_gives_each_node_and_subnet_both_families() {
+    let (cluster, worker) = node(&load("[kubernetes]\nworkers = 1\nip_family = 'dual'"), 1);
+    assert_eq!(worker.join["nodeRegistration"]["kubeletExtraArgs"]["node-ip"], "10.0.0.2,fd00::2");
+    assert_eq!(format!("{:?}", cluster.pod_subnets), "[10.244.0.0/16, fd00:10:244::/56]");
+}
+
+#[test]
 fn what_a_kind_file_cannot_have_is_refused_by_name() {
     let cases = [
-        ("networking: { ipFamily: dual }", "ipFamily"),
+        ("networking: { ipFamily: ipv6 }", "ipFamily"),
+        ("networking: { ipFamily: dual, podSubnet: 10.50.0.0/16 }", "podSubnet"),
         ("networking: { disableDefaultCNI: true }", "disableDefaultCNI"),
         ("networking: { kubeProxyMode: ipvs }", "ipvs"),
         ("networking: { podSubnet: 10.0.0.0/16 }", "podSubnet"),
@@ -195,7 +219,7 @@ fn what_a_kind_file_cannot_have_is_refused_by_name() {
         ("nodes: [{ extraMounts: [{ hostPath: crds, containerPath: /a }] }]", "to write to"),
         ("nodes: [{ extraPortMappings: [{ containerPort: 1, protocol: UDP }] }]", "extraPortMappings"),
         ("kubeadmConfigPatches: ['{ kind: Other }']", "Other"),
-        ("kubeadmConfigPatches: ['{ kind: InitConfiguration, apiVersion: kubeadm.k8s.io/v1beta4 }']", "v1beta4"),
+        ("kubeadmConfigPatches: ['{ kind: InitConfiguration, apiVersion: kubeadm.k8s.io/v1beta2 }']", "v1beta2"),
         ("kubeadmConfigPatches: ['{ kind: InitConfiguration, skipPhases: [addon/kube-proxy] }']", "skipPhases"),
         ("kubeadmConfigPatches: ['{ kind: KubeletConfiguration, cgroupDriver: systemd }']", "cgroupDriver"),
     ];

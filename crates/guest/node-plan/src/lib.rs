@@ -3,6 +3,7 @@
 //! A result holds the program together with its plans, so these types are no stored format. A node's image outlives both,
 //! and [`SYSTEM_LAYER`] has the version of its layout.
 
+use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::{
@@ -23,7 +24,7 @@ pub const SHELL_IMAGE: &str = "lockstep.local/shell:1";
 /// The name servers of pods that do not ask the cluster's DNS, and of that itself.
 pub const PODS_RESOLV_CONF: &str = "/var/lib/lockstep/resolv.conf";
 /// The addresses of `LoadBalancer` Services. It is set aside for tests of networks.
-pub const BALANCERS_SUBNET: &str = "198.18.0.0/16";
+pub const BALANCERS_SUBNET: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(198, 18, 0, 0), 15);
 pub const API_PORT: u16 = 6443;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,8 +46,9 @@ pub struct Cluster {
     /// The balancer, or else the only control plane.
     pub api: Ipv4Addr,
     pub registry: Ipv4Addr,
-    pub pod_subnet: String,
-    pub service_subnet: String,
+    /// One for IPv4, and with dual stack then one for IPv6.
+    pub pod_subnets: Vec<IpNet>,
+    pub service_subnets: Vec<IpNet>,
     pub dns_domain: String,
 }
 
@@ -96,6 +98,11 @@ pub enum Action {
         waits: bool,
     },
     Run(Vec<String>),
+}
+
+/// Where it has the manifests of one that is named by a digest, as a list of texts in JSON.
+pub fn manifests_path(nth: usize) -> String {
+    format!("/lockstep/images/{nth}.json")
 }
 
 /// Where the registry has the image at this place of its plan.

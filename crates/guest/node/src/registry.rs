@@ -9,14 +9,14 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use lockstep_node_plan::archive_path;
+use lockstep_node_plan::{archive_path, manifests_path};
 use oci_spec::distribution::Reference;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use std::{
     collections::HashMap,
-    fs::File,
+    fs::{self, File},
     io::{self, BufRead, BufReader, SeekFrom},
     net::Ipv4Addr,
     sync::Arc,
@@ -52,7 +52,8 @@ struct Catalog {
 
 impl Catalog {
     /// The archive is one that `lockstep-oci` has put together: a list, the configuration, and the layers in their order.
-    fn add(&mut self, name: &str, path: &str) -> Result<()> {
+    fn add(&mut self, name: &str, nth: usize) -> Result<()> {
+        let path = &archive_path(nth);
         let mut descriptors = Vec::new();
         for entry in tar::Archive::new(File::open(path)?).entries_with_seek()?.skip(1) {
             let entry = entry?;
@@ -70,11 +71,26 @@ impl Catalog {
             self.blobs.insert(digest, blob);
         }
         let (config, layers) = descriptors.split_first().context("it is empty")?;
-        let manifest = manifest(config, layers);
-        self.tags.insert(name.parse::<Reference>()?.whole(), digest(manifest.as_bytes()));
-        self.manifests.insert(digest(manifest.as_bytes()), manifest);
+        let name = name.parse::<Reference>()?;
+        let manifests = match name.digest() {
+            Some(_) => serde_json::from_slice(&fs::read(manifests_path(nth))?)?,
+            None => vec![manifest(config, layers)],
+        };
+        if let Some(tag) = name.tag() {
+            let top = name.digest().map_or_else(|| digest(manifests[0].as_bytes()), str::to_owned);
+            self.tags.insert(format!("{}/{}:{tag}", name.registry(), name.repository()), top);
+        }
+        self.manifests.extend(manifests.into_iter().map(|manifest| (digest(manifest.as_bytes()), manifest)));
         Ok(())
     }
+}
+
+/// An OCI manifest or index need not say it.
+fn media_type(manifest: &str) -> String {
+    let manifest: Value = serde_json::from_str(manifest).unwrap_or_default();
+    let usual =
+        if manifest.get("manifests").is_some() { "application/vnd.oci.image.index.v1+json" } else { MANIFEST_TYPE };
+    manifest["mediaType"].as_str().unwrap_or(usual).to_owned()
 }
 
 pub fn descriptor(kind: &str, digest: &str, bytes: u64) -> Value {
@@ -88,7 +104,7 @@ pub fn manifest(config: &Value, layers: &[Value]) -> String {
 pub async fn run(names: &[String]) -> Result<()> {
     let mut catalog = Catalog::default();
     for (nth, name) in names.iter().enumerate() {
-        catalog.add(name, &archive_path(nth)).with_context(|| format!("cannot serve the image {name}"))?;
+        catalog.add(name, nth).with_context(|| format!("cannot serve the image {name}"))?;
     }
     let router = Router::new().route("/v2/{*path}", get(answer)).with_state(Arc::new(catalog));
     Ok(axum::serve(TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?, router).await?)
@@ -110,7 +126,8 @@ async fn answer(
     if kind == "manifests" {
         let digest = catalog.tags.get(&format!("{ns}/{repository}:{reference}")).map_or(reference, String::as_str);
         let manifest = catalog.manifests.get(digest).ok_or(StatusCode::NOT_FOUND)?;
-        let headers = [("content-type", MANIFEST_TYPE), ("docker-content-digest", digest)];
+        let kind = media_type(manifest);
+        let headers = [("content-type", &*kind), ("docker-content-digest", digest)];
         return Ok((headers, manifest.clone()).into_response());
     }
     let Blob { path, start, bytes } = catalog.blobs.get(reference).ok_or(StatusCode::NOT_FOUND)?;

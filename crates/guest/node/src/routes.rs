@@ -2,25 +2,29 @@
 
 use crate::api::{self, Watched};
 use anyhow::{Context, Result};
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use k8s_openapi::api::core::v1::Node;
 use rtnetlink::{Handle, RouteMessageBuilder};
-use std::{collections::BTreeMap, net::Ipv4Addr};
+use std::{collections::BTreeMap, net::IpAddr};
 
 /// The gateway of each subnet.
-pub type Table = BTreeMap<Ipv4Net, Ipv4Addr>;
+pub type Table = BTreeMap<IpNet, IpAddr>;
 
-pub fn address_of(node: &Node) -> Option<Ipv4Addr> {
-    let addresses = node.status.as_ref()?.addresses.as_ref()?;
-    addresses.iter().filter(|it| it.type_ == "InternalIP").find_map(|it| it.address.parse().ok())
+/// The routes to these subnets through a node.
+pub fn through(node: &Node, subnets: impl IntoIterator<Item = IpNet>) -> impl Iterator<Item = (IpNet, IpAddr)> {
+    subnets.into_iter().filter_map(|subnet| {
+        let addresses = node.status.as_ref()?.addresses.as_ref()?.iter().filter(|it| it.type_ == "InternalIP");
+        let mut addresses = addresses.filter_map(|it| it.address.parse::<IpAddr>().ok());
+        Some((subnet, addresses.find(|address| address.is_ipv4() == subnet.addr().is_ipv4())?))
+    })
 }
 
-pub fn pods_of(node: &Node) -> Option<Ipv4Net> {
-    node.spec.as_ref()?.pod_cidr.as_ref()?.parse().ok()
+pub fn pods_of(node: &Node) -> Vec<IpNet> {
+    node.spec.iter().flat_map(|spec| spec.pod_cidrs.iter().flatten()).flat_map(|subnet| subnet.parse()).collect()
 }
 
 pub fn to_pods<'a>(nodes: impl Iterator<Item = &'a Node>) -> Table {
-    nodes.filter_map(|node| pods_of(node).zip(address_of(node))).collect()
+    nodes.flat_map(|node| through(node, pods_of(node))).collect()
 }
 
 /// The routes that this program has added.
@@ -37,8 +41,8 @@ impl Routes {
     }
 
     pub async fn set(&mut self, wanted: &Table) -> Result<()> {
-        let message = |subnet: &Ipv4Net, gateway: &Ipv4Addr| {
-            let route = RouteMessageBuilder::<Ipv4Addr>::new_static();
+        let message = |subnet: &IpNet, gateway: &IpAddr| {
+            let route = RouteMessageBuilder::<IpAddr>::new_static();
             route.destination_prefix(subnet.network(), subnet.prefix_len()).gateway(*gateway).build()
         };
         for (subnet, gateway) in Vec::from_iter(self.added.extract_if(.., |subnet, _| !wanted.contains_key(subnet))) {

@@ -31,6 +31,8 @@ pub struct KubernetesTable {
     version: Option<At<String>>,
     /// An archive that `lockstep node-image` has built, or its name in a registry, in place of `version`.
     node_image: Option<At<PathBuf>>,
+    /// "dual" gives pods and Services IPv6 too. Default: "ipv4".
+    ip_family: Option<String>,
     /// The images that pods use, by their names.
     #[serde(default)]
     images: Vec<At<String>>,
@@ -114,6 +116,7 @@ pub struct Kubernetes {
     pub workers: Option<u16>,
     pub control_planes: Option<u16>,
     pub version: Option<String>,
+    pub ip_family: Option<String>,
     pub images: Vec<String>,
     pub install: Vec<InstallStep>,
     pub zones: Vec<String>,
@@ -214,6 +217,7 @@ impl Reading<'_> {
             workers: table.workers.as_ref().map(|count| self.count(count)).transpose()?,
             control_planes: table.control_planes.as_ref().map(|count| self.count(count)).transpose()?,
             version: table.version.as_ref().map(fill).transpose()?,
+            ip_family: table.ip_family.clone(),
             images: table.images.iter().map(fill).collect::<Result<_, _>>()?,
             install: table.install.iter().map(|step| self.step(step)).collect::<Result<_, _>>()?,
             zones: self.words(table.zone.as_ref().map_or(&[], |zones| &zones.0)).within(table)?,

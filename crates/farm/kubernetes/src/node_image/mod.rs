@@ -122,7 +122,10 @@ pub fn build(version: &str, own: Option<&Path>, archive: &Path, tell: &dyn Fn(&s
     let is_versioned = |package: &str| package.starts_with("kubernetes") && package != "kubernetes-helm";
     let wanted = lacking
         .map(|(_, package)| if is_versioned(package) { format!("{package}=={version}") } else { package.to_string() });
-    packages::from_conda(&wanted.collect(), &conda)?;
+    let help = "conda-forge has only some releases: `micromamba search -c conda-forge kubernetes-server` lists them";
+    packages::from_conda(&wanted.collect(), &conda).map_err(|error| {
+        if error.kind() == io::ErrorKind::Other { io::Error::other(format!("{error}\n help: {help}")) } else { error }
+    })?;
     tell("  fetching Debian's packages with apt");
     packages::from_debian(&FROM_DEBIAN, &work.path().join("apt"), &root)?;
 

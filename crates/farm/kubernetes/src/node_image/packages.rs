@@ -15,7 +15,7 @@ const DEFAULT_MIRROR: &str = "http://deb.debian.org/debian";
 
 fn lacking(what: &str) -> io::Error {
     let help = "install it, or build the image elsewhere with `lockstep node-image` and name that as `node_image`";
-    io::Error::other(format!("building a node's image needs {what}\n help: {help}"))
+    io::Error::new(io::ErrorKind::NotFound, format!("building a node's image needs {what}\n help: {help}"))
 }
 
 /// Gives what it has printed.

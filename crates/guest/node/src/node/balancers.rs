@@ -9,7 +9,7 @@ use kube::{
 };
 use lockstep_node_plan::BALANCERS_SUBNET;
 use serde_json::json;
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, net::Ipv4Addr, sync::Arc};
 
 fn addresses(service: &Service) -> impl Iterator<Item = &String> {
     let ingress =
@@ -17,21 +17,25 @@ fn addresses(service: &Service) -> impl Iterator<Item = &String> {
     ingress.flat_map(|point| &point.ip)
 }
 
-/// The first that wants an address, and the lowest that is free.
-fn next(services: &[Arc<Service>]) -> Option<(&Service, String)> {
-    let is_ours = |service: &Service| {
-        service
+/// The first that wants an address, with one that is free. It ends as the Service's cluster IP does, if it can.
+fn next(services: &[Arc<Service>]) -> Option<(&Service, Ipv4Addr)> {
+    let cluster_ip = |service: &Service| {
+        let spec = service
             .spec
             .as_ref()
-            .is_some_and(|it| it.type_.as_deref() == Some("LoadBalancer") && it.load_balancer_class.is_none())
+            .filter(|it| it.type_.as_deref() == Some("LoadBalancer") && it.load_balancer_class.is_none());
+        spec?.cluster_ips.as_ref()?.iter().find_map(|address| address.parse::<Ipv4Addr>().ok())
     };
-    let waiting = services.iter().find(|service| is_ours(service) && addresses(service).next().is_none())?;
-    let taken = HashSet::<_>::from_iter(services.iter().flat_map(|service| addresses(service)));
-    let subnet: ipnet::Ipv4Net = BALANCERS_SUBNET.parse().expect("it is a subnet");
-    Some((waiting, subnet.hosts().map(|address| address.to_string()).find(|address| !taken.contains(address))?))
+    let mut waiting = services.iter().filter(|service| addresses(service).next().is_none());
+    let (service, cluster_ip) = waiting.find_map(|service| Some((service, cluster_ip(service)?)))?;
+    let taken = HashSet::<Ipv4Addr>::from_iter(
+        services.iter().flat_map(|service| addresses(service)).flat_map(|it| it.parse()),
+    );
+    let like = |bits| BALANCERS_SUBNET.network() | Ipv4Addr::from_bits(bits) & BALANCERS_SUBNET.hostmask();
+    Some((service, (cluster_ip.to_bits()..).map(like).find(|address| !taken.contains(address))?))
 }
 
-/// Every control plane does this. Each gives out one address at a time, and only to a Service as it last saw it, so all agree.
+/// Every control plane does this. They need not agree on an order, since the API server gives no two Services one cluster IP.
 pub async fn assign(client: &Client) -> Result<()> {
     let mut services = Watched::<Service>::new(client).await?;
     loop {

@@ -7,6 +7,7 @@ use crate::{
     routes::{self, Routes},
 };
 use anyhow::Result;
+use ipnet::IpNet;
 use k8s_openapi::api::core::v1 as core;
 use kube::ResourceExt;
 use lockstep_node_plan::{Cluster, Node, PROGRAM};
@@ -15,7 +16,6 @@ use std::{fs, os::unix::fs::symlink, path::Path};
 use tokio::try_join;
 
 pub async fn prepare(cluster: &Cluster) -> Result<()> {
-    fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
     // containerd does not flush its notes of pods' networks. If a power loss leaves one empty, it can never stop that pod.
     let notes = format!("{RUN}/cni");
     fs::create_dir_all(&notes)?;
@@ -26,18 +26,23 @@ pub async fn prepare(cluster: &Cluster) -> Result<()> {
             symlink(target, link)?;
         }
     }
-    // Members that are no nodes have no route back to a pod.
-    let pods = &cluster.pod_subnet;
-    let rules = format!(
-        "table ip lockstep_nat
-        delete table ip lockstep_nat
-        table ip lockstep_nat {{
-            chain leaving {{
-                type nat hook postrouting priority srcnat + 10
-                ip saddr {pods} ip daddr != {pods} oifname eth0 masquerade
-            }}
-        }}\n"
-    );
+    let mut rules = String::new();
+    for pods in &cluster.pod_subnets {
+        let (ip, forwarding) =
+            if pods.addr().is_ipv4() { ("ip", "ipv4/ip_forward") } else { ("ip6", "ipv6/conf/all/forwarding") };
+        fs::write(format!("/proc/sys/net/{forwarding}"), "1")?;
+        // Members that are no nodes have no route back to a pod.
+        rules += &format!(
+            "table {ip} lockstep_nat
+            delete table {ip} lockstep_nat
+            table {ip} lockstep_nat {{
+                chain leaving {{
+                    type nat hook postrouting priority srcnat + 10
+                    {ip} saddr {pods} {ip} daddr != {pods} oifname eth0 masquerade
+                }}
+            }}\n"
+        );
+    }
     apply_rules(&rules).await
 }
 
@@ -54,19 +59,22 @@ pub async fn follow(own: &Node, nodes: Watched<core::Node>) -> Result<()> {
 
 /// The node is not ready until this has been done once.
 async fn configure_plugins(name: &str, mut nodes: Watched<core::Node>) -> Result<()> {
-    let mut written = None;
+    let mut written = Vec::new();
     loop {
-        let subnet = nodes.all().iter().find(|node| node.name_any() == name).and_then(|node| routes::pods_of(node));
-        if let Some(subnet) = subnet.filter(|subnet| written != Some(*subnet)) {
-            let ranges = json!([[{ "subnet": subnet.to_string() }]]);
+        let subnets = nodes.all().iter().find(|node| node.name_any() == name).map(|node| routes::pods_of(node));
+        if let Some(subnets) = subnets.filter(|subnets| !subnets.is_empty() && *subnets != written) {
+            let ranges = Vec::from_iter(subnets.iter().map(|subnet| json!([{ "subnet": subnet }])));
+            let everywhere =
+                |subnet: &IpNet| json!({ "dst": if subnet.addr().is_ipv4() { "0.0.0.0/0" } else { "::/0" } });
+            let routes = Vec::from_iter(subnets.iter().map(everywhere));
             let plugins = json!([
-                { "type": "ptp", "ipam": { "type": "host-local", "ranges": ranges, "routes": [{ "dst": "0.0.0.0/0" }] } },
+                { "type": "ptp", "ipam": { "type": "host-local", "ranges": ranges, "routes": routes } },
                 { "type": "portmap", "capabilities": { "portMappings": true } },
                 { "type": plugin::NAME },
             ]);
             let list = json!({ "cniVersion": plugin::CNI_VERSION, "name": "pods", "plugins": plugins });
             programs::write("/etc/cni/net.d/10-pods.conflist", list.to_string())?;
-            written = Some(subnet);
+            written = subnets;
         }
         nodes.changed().await;
     }

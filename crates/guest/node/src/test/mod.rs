@@ -11,14 +11,14 @@ use crate::{
     routes::{self, Routes, Table},
 };
 use anyhow::{Context, Result};
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use k8s_openapi::api::core::v1::{Node, Pod};
 use lockstep_node_plan::{BALANCERS_SUBNET, Cluster, Test};
 use std::{
     collections::BTreeSet,
     ffi::OsString,
     fs, io,
-    net::{Ipv4Addr, SocketAddrV4},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4},
     os::unix::process::ExitStatusExt,
     time::Duration,
 };
@@ -48,14 +48,16 @@ pub async fn run(cluster: &Cluster, test: &Test, words: Vec<OsString>) -> Result
         sleep(Duration::from_millis(100)).await;
     }
 
-    let (services, mut routes) = (cluster.service_subnet.parse()?, Routes::new()?);
-    let table = move |nodes: &[&Node]| route_table(nodes, services);
+    let (services, mut routes) = (cluster.service_subnets.clone(), Routes::new()?);
+    let table = move |nodes: &[&Node]| route_table(nodes, &services);
     routes.set(&table(&Vec::from_iter(nodes.all().iter().map(|node| &**node)))).await?;
     tokio::spawn(routes.follow(nodes, table));
     tokio::spawn(name_lacking_images(pods.clone()));
-    use_cluster_dns(cluster, services)?;
+    use_cluster_dns(cluster)?;
     for (port, node) in &test.ports {
-        tokio::spawn(forward(TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).await?, *node));
+        for loopback in [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()] {
+            tokio::spawn(forward(TcpListener::bind((loopback, *port)).await?, *node));
+        }
     }
 
     for step in &test.install {
@@ -70,20 +72,20 @@ pub async fn run(cluster: &Cluster, test: &Test, words: Vec<OsString>) -> Result
 }
 
 /// Services are reached through the kube-proxy of one node: a control plane while one is ready, since faults mostly hit workers.
-fn route_table(nodes: &[&Node], services: Ipv4Net) -> Table {
+fn route_table(nodes: &[&Node], services: &[IpNet]) -> Table {
     let is_worker =
         |node: &Node| node.metadata.labels.iter().all(|it| !it.contains_key("node-role.kubernetes.io/control-plane"));
     let gateway = nodes.iter().min_by_key(|node| (!readiness::is_ready(node), is_worker(node)));
     let mut table = routes::to_pods(nodes.iter().copied());
-    if let Some(gateway) = gateway.and_then(|node| routes::address_of(node)) {
-        table.extend([services, BALANCERS_SUBNET.parse().expect("it is a subnet")].map(|subnet| (subnet, gateway)));
-    }
+    let subnets = services.iter().copied().chain([BALANCERS_SUBNET.into()]);
+    table.extend(gateway.map(|node| routes::through(node, subnets)).into_iter().flatten());
     table
 }
 
 /// Names are looked up as in a pod of the namespace `default`. Those of members are still in `/etc/hosts`.
-fn use_cluster_dns(cluster: &Cluster, services: Ipv4Net) -> Result<()> {
-    let (domain, server) = (&cluster.dns_domain, services.hosts().nth(9).context("the Services' subnet is too small")?);
+fn use_cluster_dns(cluster: &Cluster) -> Result<()> {
+    let (domain, server) =
+        (&cluster.dns_domain, cluster.service_subnets[0].hosts().nth(9).context("the Services' subnet is too small")?);
     let config = format!("nameserver {server}\nsearch default.svc.{domain} svc.{domain} {domain}\noptions ndots:5\n");
     programs::write("/etc/resolv.conf", config)
 }

@@ -156,6 +156,17 @@ pub(super) fn find(images: &[Image], typed: &str, wanted: &Reference, cache: &Ca
     }
 }
 
+/// That of this digest, with the others between its archive's index and its image.
+pub(super) fn manifests(images: &[Image], pin: &str) -> io::Result<Vec<String>> {
+    let image = images.iter().find(|image| image.digests().any(|own| own == pin));
+    let Some((image, (contents, _))) = image.and_then(|image| Some((image, image.packed.as_ref()?))) else {
+        let help = "copy it with `skopeo copy --all --preserve-digests`, or name it by its tag alone";
+        return Err(invalid(format!("its archive has kept no manifest with that digest\n help: {help}")));
+    };
+    let read = |digest: &str| archive::small_file(&**contents, &format!("blobs/{}", digest.replace(':', "/")));
+    image.digests().map(|digest| Ok(String::from_utf8_lossy(&read(digest)?).into())).collect()
+}
+
 fn hex_of(digest: &str) -> &str {
     digest.split_once(':').map_or(digest, |(_, hex)| hex)
 }

@@ -66,6 +66,25 @@ impl Images {
         Ok(found.map_err(about(format_args!("the image `{name}`")))?.path)
     }
 
+    /// For a name with a digest, a file with the manifest of that digest, and any that this leads to, as a list of texts in JSON.
+    /// [`path_of`](Self::path_of) must have found the image.
+    pub async fn manifests_of(&self, name: &str) -> io::Result<Option<PathBuf>> {
+        let reference = parse(name)?;
+        let Some(pin) = reference.digest() else { return Ok(None) };
+        let path = self.cache.place(&format!("manifests of {pin}"))?.with_file_name("manifests.json");
+        if !path.exists() {
+            let manifests = match &self.listed {
+                Some(images) => folder::manifests(images, pin),
+                None => registry::pull_manifests(&reference).await,
+            };
+            let draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+            serde_json::to_writer(&draft, &manifests.map_err(about(format_args!("the image `{name}`")))?)?;
+            draft.as_file().sync_all()?;
+            draft.persist(&path)?;
+        }
+        Ok(Some(path))
+    }
+
     async fn find_once(&mut self, name: &str, is_built: bool, note_pull: impl Fn(&str)) -> io::Result<Found> {
         if !self.found.contains_key(name) {
             let found = self.find(name, is_built, note_pull).await?;

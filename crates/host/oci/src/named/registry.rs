@@ -6,7 +6,10 @@ use oci_client::{
     Client, Reference,
     client::{ClientConfig, ClientProtocol},
     errors::{OciDistributionError as PullError, OciErrorCode},
-    manifest::{ImageIndexEntry, OciDescriptor},
+    manifest::{
+        IMAGE_MANIFEST_LIST_MEDIA_TYPE, IMAGE_MANIFEST_MEDIA_TYPE, ImageIndexEntry, OCI_IMAGE_INDEX_MEDIA_TYPE,
+        OCI_IMAGE_MEDIA_TYPE, OciDescriptor, OciImageManifest,
+    },
     secrets::RegistryAuth,
 };
 use std::{
@@ -28,11 +31,33 @@ pub(super) async fn pull(reference: &Reference, cache: &Cache, note_pull: impl F
     {
         return Ok(Found { path, digest: Some(pin.to_owned()) });
     }
+    patiently(reference, async |auth| try_pull(reference, auth, cache, &note_pull).await).await
+}
+
+/// The one that a digest names, and if that is an index, the one that is chosen from it. Both are as the registry has them.
+pub(super) async fn pull_manifests(reference: &Reference) -> io::Result<Vec<String>> {
+    const KINDS: [&str; 4] =
+        [OCI_IMAGE_INDEX_MEDIA_TYPE, OCI_IMAGE_MEDIA_TYPE, IMAGE_MANIFEST_LIST_MEDIA_TYPE, IMAGE_MANIFEST_MEDIA_TYPE];
+    let pull = async |auth: &RegistryAuth| {
+        let (client, (_, chosen, _)) = connect(reference, auth).await?;
+        let mut manifests = Vec::new();
+        for name in [reference, &reference.clone_with_digest(chosen)] {
+            manifests.push(String::from_utf8_lossy(&client.pull_manifest_raw(name, auth, &KINDS).await?.0).into());
+        }
+        Ok(manifests)
+    };
+    patiently(reference, pull).await
+}
+
+async fn patiently<T>(
+    reference: &Reference,
+    ask: impl AsyncFn(&RegistryAuth) -> Result<T, PullError>,
+) -> io::Result<T> {
     // Each is tried twice, since the library reports trouble in getting a token as a refusal.
     let logins = logins(reference);
     let (mut login, mut pauses) = (0, PAUSES_MS.into_iter());
     loop {
-        let error = match try_pull(reference, &logins[login % logins.len()], cache, &note_pull).await {
+        let error = match ask(&logins[login % logins.len()]).await {
             Ok(found) => return Ok(found),
             Err(PullError::IoError(error)) => return Err(error),
             Err(error) => error,
@@ -74,12 +99,11 @@ fn choose_platform(entries: &[ImageIndexEntry]) -> Option<String> {
     runnable(&entries).first().map(|entry| entry.digest().to_string())
 }
 
-async fn try_pull(
+/// Gives the image's manifest, that one's digest, and its configuration too.
+async fn connect(
     reference: &Reference,
     auth: &RegistryAuth,
-    cache: &Cache,
-    note_pull: impl Fn(),
-) -> Result<Found, PullError> {
+) -> Result<(Client, (OciImageManifest, String, String)), PullError> {
     let registry = reference.resolve_registry();
     let host = registry.split(':').next().unwrap_or(registry);
     let is_local = host == "localhost" || host.parse().is_ok_and(|address: Ipv4Addr| address.is_loopback());
@@ -94,10 +118,19 @@ async fn try_pull(
         client.pull_manifest_and_config(reference, auth).await.map(|pulled| (client, pulled))
     };
     // As for Docker, a registry on this machine may do without TLS.
-    let (client, (manifest, digest, config)) = match ask(ClientProtocol::Https).await {
-        Err(PullError::RequestError(_)) if is_local => ask(ClientProtocol::Http).await?,
-        asked => asked?,
-    };
+    match ask(ClientProtocol::Https).await {
+        Err(PullError::RequestError(_)) if is_local => ask(ClientProtocol::Http).await,
+        asked => asked,
+    }
+}
+
+async fn try_pull(
+    reference: &Reference,
+    auth: &RegistryAuth,
+    cache: &Cache,
+    note_pull: impl Fn(),
+) -> Result<Found, PullError> {
+    let (client, (manifest, digest, config)) = connect(reference, auth).await?;
     let digest = reference.digest().map_or(digest, str::to_owned);
     let path = cache.place(&digest)?;
     if !path.exists() {
