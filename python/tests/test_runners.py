@@ -155,7 +155,8 @@ def test_pytests_subtests(tmp_path: Path) -> None:
         own = Counter(f"{owner}.{name}" for owner, name in failed_cases(tmp_path / "own.xml").elements())
         assert Counter(f"{file.removesuffix('.py')}.{name.split()[0]}" for file, name in cases.elements()) == own
     (tmp_path / "e.toml").write_text(
-        "member = [{ name = 'm', verdict = true, files = { '/o' = 'own.xml' }, results = ['/o'], command = ['false'] }]"
+        "member = [{ name = 'm', verdict = true, files = { '/own' = 'own.xml' }, results = ['/o'], "
+        "command = ['sh', '-c', 'cp /own /o; false'] }]"
     )
     causes = json.loads(printed(tmp_path, program(), "run", "e.toml", "--json"))["failures"]
     assert {it["message"].split(": ")[-1] for it in causes} == {"stale", "no quorum", "lost"}
