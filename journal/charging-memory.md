@@ -23,16 +23,22 @@ Memory that can outlive a process is charged before it is given, and a kill goes
 The agent's count, its order to kill, the reports of buffers and the recording's list of kills are gone. So a seed now names a run with a kill for the member's `memory` too.
 The host's tick still stops a free burst that has taken twice the member's memory, or a loop with no call would take all of the host's.
 
-## A wrong guess
+## Wrong guesses
 
 The first version took all of a process's excess off its size. `memory::a_vast_reservation_changes_no_count` then killed a parent for its child's copies: a copy after a `fork` takes memory, and adds nothing to a size.
 Now at most the pages that it has gained since its last fork come off. If it has done both, the order is unknown. To know it would take a listing at every call.
+
+It also let a fault have its pages while a victim was dying, and counted on the next entry to stop it. But an entry waits only past the limit itself, so a filler could use up the survivors' room.
+Now such a fault gets one page, and its thread waits for the victim.
+
+And it charged pages ahead of a process that was only using what another had filled. At the limit, that killed it. The 313th drawn program found this. Now only a process that needs a new page is given more.
 
 ## The test
 
 `cgroup_victims.c` draws programs of two to four workers. They take private memory, shared memory and a tmpfs's, by stores, by one call or by `madvise`, and a model charges page by page.
 A step is not drawn if 2 MiB could change its victims. Linux 6.1 in QEMU agreed with the model on all 16 programs that it is given, and guests do on 60, under a group's limit and a member's, with both kinds of computing.
 0ff946fc fails at the second program under a group's limit, and at the fourth under a member's.
+In one longer run, 700 programs agreed under a member's limit, and the first 460 under a group's. The next fills the room that a victim left to the last page, under both of the model's limits, so it is a tie that the model does not see.
 
 ## What it costs
 

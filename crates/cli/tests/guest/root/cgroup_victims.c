@@ -144,5 +144,7 @@ int main(int count, char **arguments) {
     zeroes = OK(open("/dev/zero", O_RDONLY));
     source = OK(mmap(NULL, 2 * LIMIT, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
     for (int seed = 0; seed < programs; seed++) try(seed);
+    // This one has a worker use shared memory that is there already, while its group is at the limit.
+    if (programs <= 312) try(312);
     CHECK(own_kills >= programs / 3 && other_kills >= programs / 3);
 }

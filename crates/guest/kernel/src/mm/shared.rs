@@ -4,7 +4,7 @@
 
 use super::{AddressSpace, Backing, Region, census::blocks_around, page_floor, space::spaces, window::Window};
 use crate::{
-    cgroup::memory::{self, Charge, Kind, Request},
+    cgroup::memory::{self, Charge, Kind, Request, Room},
     prelude::*,
     sched,
 };
@@ -128,10 +128,15 @@ impl AddressSpace {
             }
         };
         let wanted = whole.clipped(&wanted);
-        let (kind, offsets) = (Kind::Shared, wanted.offsets());
-        let bytes = &|| memory.charge.missing_bytes(&offsets);
-        memory::make_room(Request { kind, offset: piece.start as u64, bytes, may_wait: false })
-            .or(Err(Errno::EFAULT))?;
+        let end = memory.charge.end_ahead(&whole.clipped(&piece).offsets(), wanted.offsets().end);
+        let wanted = Region { end: whole.address_of(end), ..wanted };
+        let (kind, bytes) = (Kind::Shared, &|| memory.charge.missing_bytes(&wanted.offsets()));
+        let wanted = match memory::make_room(Request { kind, offset: piece.start as u64, bytes, may_wait: false }) {
+            Room::Enough => wanted,
+            Room::Awaited => whole.clipped(&piece),
+            Room::Refused(_) => return Err(Errno::EFAULT),
+        };
+        let offsets = wanted.offsets();
         memory.charge.add(&offsets);
         // As on Linux, a load also maps the pages around it that the memory has already.
         let around = if is_store { offsets } else { whole.clipped(&blocks_around(&piece)).offsets() };

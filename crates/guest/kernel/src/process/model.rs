@@ -262,6 +262,8 @@ pub struct Thread {
     pub keyrings: RefCell<Keyrings>,
     pub futex: FutexState,
     pub memory_delay: crate::cgroup::memory::Delay,
+    /// It has been given a page for which a dying process has yet to make room.
+    pub awaits_victim: Cell<bool>,
     /// Borrowed while the program runs.
     pub context: RefCell<UserContext>,
     /// It will not return to its program.
@@ -307,6 +309,7 @@ impl Thread {
                 keyrings: RefCell::default(),
                 futex: FutexState::default(),
                 memory_delay: Default::default(),
+                awaits_victim: Cell::new(false),
                 context: from.context.into(),
                 ending: Cell::new(false),
                 stage: Cell::default(),

@@ -51,6 +51,12 @@ impl Charge {
         self.gaps(pages).iter().map(len).sum()
     }
 
+    /// Where to stop giving pages ahead of those that are needed. Whoever needs no new page gets none, so that it is not killed for them.
+    pub fn end_ahead(&self, needed: &Range<u64>, most_end: u64) -> u64 {
+        let first_gap = || self.gaps(&(needed.end..most_end)).first().map(|gap| gap.start);
+        (self.missing_bytes(needed) == 0).then(first_gap).flatten().unwrap_or(most_end)
+    }
+
     /// The parts of a range that it has.
     pub fn runs(&self, pages: &Range<u64>) -> Vec<Range<u64>> {
         self.owners.borrow().overlapping(pages).map(|(run, _)| overlap(run, pages)).collect()

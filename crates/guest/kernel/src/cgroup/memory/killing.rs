@@ -48,7 +48,7 @@ enum Occasion {
     Write,
     /// It is in the middle of a copy, so it can neither wait nor come back later.
     Copy,
-    /// It needs a page, and will enter the kernel before its program goes on.
+    /// It needs a page, and can wait only at the entry that follows.
     Fault,
     Burst,
     Block,
@@ -68,10 +68,22 @@ pub struct Request<'a> {
     pub may_wait: bool,
 }
 
+/// The answer to a request.
+pub enum Room {
+    Enough,
+    /// A victim has yet to make it. The thread may take what its fault needs and nothing ahead, and will then wait.
+    Awaited,
+    /// The thread has been killed, and this much would have fitted.
+    Refused(u64),
+}
+
 /// Holds the running thread to its limits as it enters the kernel, where it may be killed or delayed.
 /// Returns false if it must see to a signal first, and then enter again.
 #[inline]
 pub fn enforce(thread: &Thread) -> bool {
+    if thread.awaits_victim.take() {
+        await_victim(thread);
+    }
     judge_own(thread, Occasion::Entry, None);
     delay::pay(thread, || watcher(thread, Occasion::Delay, 0))
 }
@@ -96,17 +108,20 @@ pub fn note_end(thread: &Thread) {
     }
 }
 
-/// Kills until the running thread's groups have room for a request. If that kills the thread itself, it gives how much
-/// of the request would have fitted.
-pub fn make_room(request: Request) -> core::result::Result<(), u64> {
-    let Some(thread) = process::try_current().filter(|_| (request.bytes)() > 0) else { return Ok(()) };
+/// Kills until the running thread's groups have room for a request.
+pub fn make_room(request: Request) -> Room {
+    let Some(thread) = process::try_current().filter(|_| (request.bytes)() > 0) else { return Room::Enough };
     let occasion = match () {
         () if request.may_wait => Occasion::Write,
         () if thread.is_in_call() => Occasion::Copy,
         () => Occasion::Fault,
     };
     let lacking_bytes = judge_own(&thread, occasion, Some(&request));
-    if thread.is_ending() { Err(sched::measured(|| (request.bytes)().saturating_sub(lacking_bytes))) } else { Ok(()) }
+    match () {
+        () if thread.is_ending() => Room::Refused(sched::measured(|| (request.bytes)().saturating_sub(lacking_bytes))),
+        () if thread.awaits_victim.get() => Room::Awaited,
+        () => Room::Enough,
+    }
 }
 
 pub(super) fn enforce_setting(group: &Rc<Cgroup>) {
@@ -139,6 +154,10 @@ fn judge(thread: &Thread, nearest: Option<Rc<Cgroup>>, occasion: Occasion, reque
         let group = limited_groups(nearest.clone()).find(|group| group.depth() == found as u8);
         match group.zip(process::find((found >> 8) as u32)) {
             Some((group, victim)) => group.kill_for_memory(&victim),
+            None if occasion == Occasion::Fault => {
+                thread.awaits_victim.set(true);
+                break;
+            }
             None => await_victim(thread),
         }
     }
@@ -169,7 +188,7 @@ fn first_reached(
     short.into_iter().rev().find_map(|(lacking_bytes, group, max)| {
         let pid = match (dying_victim(), occasion) {
             (None, _) | (_, Occasion::Copy) => sched::off_the_clock(|| group.choose_victim(max))?.pid,
-            (_, Occasion::Entry | Occasion::Write) => AWAITED,
+            (_, Occasion::Entry | Occasion::Write | Occasion::Fault) => AWAITED,
             // That one's end will bring another look.
             _ => return None,
         };

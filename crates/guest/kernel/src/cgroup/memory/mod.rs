@@ -8,7 +8,7 @@ mod killing;
 pub use charge::{Charge, Kind, measure_shrunk_groups};
 pub use delay::Delay;
 pub use growth::{is_far_past_cap, note_switch};
-pub use killing::{Request, enforce, enforce_before_blocking, enforce_in_burst, make_room, note_end};
+pub use killing::{Request, Room, enforce, enforce_before_blocking, enforce_in_burst, make_room, note_end};
 
 use super::{Cgroup, Controllers};
 use crate::{

@@ -10,7 +10,7 @@ use super::{
     unflushed::Fate,
 };
 use crate::{
-    cgroup::memory::{self, Charge, Kind, Request},
+    cgroup::memory::{self, Charge, Kind, Request, Room},
     machine,
     mm::{Backing, Extent, overlap, pages_around, pages_inside},
     prelude::*,
@@ -121,17 +121,22 @@ impl Regular {
     /// Comes before a range of a file in memory is given pages, and kills until the running thread's limits have room for them.
     /// If that kills the thread itself, it gives how much of the range fits. The range is asked for again after a wait.
     pub fn make_room(&self, range: impl Fn() -> Range<u64>, may_wait: bool) -> Option<u64> {
-        let charge = self.in_memory.as_ref()?;
-        let pages = || pages_around(&overlap(&range(), &(0..Extent::BYTES)));
-        let bytes = &|| charge.missing_bytes(&pages()).min(self.quota.free_bytes());
-        let room_bytes =
-            memory::make_room(Request { kind: Kind::File, offset: range().start, bytes, may_wait }).err()?;
+        let range = || overlap(&range(), &(0..Extent::BYTES));
+        let Room::Refused(room_bytes) = self.ask_for_room(range, may_wait) else { return None };
         let mut left_bytes = room_bytes - room_bytes % PAGE as u64;
-        let end = charge.gaps(&pages()).into_iter().find_map(|gap| match left_bytes.checked_sub(gap.end - gap.start) {
-            Some(rest) => (left_bytes = rest, None).1,
-            None => Some(gap.start + left_bytes),
+        let end = self.in_memory.as_ref()?.gaps(&pages_around(&range())).into_iter().find_map(|gap| {
+            match left_bytes.checked_sub(gap.end - gap.start) {
+                Some(rest) => (left_bytes = rest, None).1,
+                None => Some(gap.start + left_bytes),
+            }
         });
         Some(end.unwrap_or(range().end).saturating_sub(range().start))
+    }
+
+    fn ask_for_room(&self, range: impl Fn() -> Range<u64>, may_wait: bool) -> Room {
+        let Some(charge) = &self.in_memory else { return Room::Enough };
+        let bytes = &|| charge.missing_bytes(&pages_around(&range())).min(self.quota.free_bytes());
+        memory::make_room(Request { kind: Kind::File, offset: range().start, bytes, may_wait })
     }
 
     /// Writes up to `most` bytes, or as many as the disk has room for.
@@ -185,12 +190,15 @@ impl Regular {
     /// Serves a mapping's first store to a page, and gives the pages that may now be stored to.
     pub fn admit_stores(&self, inode: &Rc<Inode>, page: u64) -> Result<Range<u64>> {
         require_power(inode)?;
-        let wanted = self.extent.pages_to_open(page);
+        let (needed, mut wanted) = (page..page + PAGE as u64, self.extent.pages_to_open(page));
+        wanted.end = self.in_memory.as_ref().map_or(wanted.end, |charge| charge.end_ahead(&needed, wanted.end));
         let is_reserved = self.unreserved_bytes(&wanted) <= self.quota.free_bytes();
-        let pages = if is_reserved { wanted } else { page..page + PAGE as u64 };
-        if self.make_room(|| pages.clone(), false).is_some() {
-            return Err(Errno::EINTR);
-        }
+        let pages = if is_reserved { wanted } else { needed.clone() };
+        let pages = match self.ask_for_room(|| pages.clone(), false) {
+            Room::Enough => pages,
+            Room::Awaited => needed,
+            Room::Refused(_) => return Err(Errno::EINTR),
+        };
         self.reserve(&pages)?;
         if durability::prepare(inode) {
             self.cache.note_change(&self.extent, &pages);
