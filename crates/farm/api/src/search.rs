@@ -16,6 +16,12 @@ pub struct SearchSettings {
     pub for_ns: u64,
 }
 
+impl SearchSettings {
+    pub const fn new(goal: Goal, for_ns: u64) -> Self {
+        Self { goal, for_ns }
+    }
+}
+
 /// The failure that a retry is about. A shrink that is given one accepts no other.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

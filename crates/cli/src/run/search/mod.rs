@@ -114,7 +114,7 @@ impl Shrink {
             episode.follow.take_if(|_| record.not_replayable.is_some());
             let retry = Some(settings(&folder, record, None)?);
             let episodes = vec![destination.spare(folder.path(), episode, "shrunk")?];
-            let search = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
+            let search = SearchSettings::new(Goal::Shrink, self.for_ns);
             Ok(Plan { episodes, results: Some(folder), search, retry })
         };
         self.shared.run(plan, self.out, printer).await
@@ -130,7 +130,7 @@ impl Retry {
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
             let new = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
-            let search = SearchSettings { goal: Goal::Retry, for_ns };
+            let search = SearchSettings::new(Goal::Retry, for_ns);
             Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
         };
         shared.run(plan, out, printer).await

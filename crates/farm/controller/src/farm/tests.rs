@@ -268,7 +268,7 @@ async fn one_who_waits_for_a_trunk_is_sent_to_its_batch() {
 
 #[tokio::test]
 async fn the_runs_of_a_search_go_with_its_batch() {
-    let search = SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 };
+    let search = SearchSettings::new(Goal::Shrink, u64::MAX / 4);
     let work = async |leader: &Arc<Leader>| end(leader, add_first_job(leader, Some(search)).await).await;
     let check = async |stores: &Stores, leader: &Arc<Leader>| {
         until(leader, |farm| farm.orphans.is_empty() && farm.discarded.is_empty()).await;
@@ -282,7 +282,7 @@ async fn the_runs_of_a_search_go_with_its_batch() {
 async fn a_search_whose_time_is_up_waits_for_a_failure_that_is_being_stored() {
     let work = async |leader: &Arc<Leader>| {
         let time = Duration::from_secs(2);
-        let search = SearchSettings { goal: Goal::Shrink, for_ns: time.as_nanos() as u64 };
+        let search = SearchSettings::new(Goal::Shrink, time.as_nanos() as u64);
         let id = add_first_job(leader, Some(search)).await;
         tokio::time::sleep(time).await;
         Batches::of(leader).end_if_over(&mut leader.farm(), BATCH);
@@ -301,8 +301,7 @@ async fn a_search_whose_time_is_up_tries_again_a_run_that_failed_by_itself() {
         let time = Duration::from_secs(2);
         let mut episode = episode();
         episode.members.push(lockstep_episode::Member::new("server", ["true"]));
-        let id =
-            add_job_of(leader, episode, Some(SearchSettings { goal: Goal::All, for_ns: time.as_nanos() as u64 })).await;
+        let id = add_job_of(leader, episode, Some(SearchSettings::new(Goal::All, time.as_nanos() as u64))).await;
         tokio::time::sleep(time).await;
         let record =
             Record { outcome: Some(Outcome::ClusterFailed), reason: Some("it died".into()), ..Record::default() };
@@ -318,7 +317,7 @@ async fn an_older_copy_of_the_store_goes_on_from_the_latest_snapshot_of_a_search
     for (was_saved, has_ended) in [(false, false), (false, true), (true, false), (true, true)] {
         let (stores, key) = (Stores::new(), format!("batch/{BATCH}"));
         let work = async |leader: &Arc<Leader>| {
-            let id = add_first_job(leader, Some(SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 })).await;
+            let id = add_first_job(leader, Some(SearchSettings::new(Goal::Shrink, u64::MAX / 4))).await;
             if was_saved {
                 Searches::of(leader).save(BATCH).await.unwrap();
             }

@@ -34,7 +34,7 @@ struct Farm {
 
 impl Farm {
     fn new(episode: Episode, goal: Goal, runs: u64, seed: u64) -> Self {
-        let search = Search::new(episode, SearchSettings { goal, for_ns: runs * SECOND }, seed);
+        let search = Search::new(episode, SearchSettings::new(goal, runs * SECOND), seed);
         Self { search, waiting: VecDeque::new(), kept: BTreeMap::new(), runs: 0 }
     }
 

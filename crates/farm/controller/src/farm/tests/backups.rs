@@ -376,7 +376,7 @@ async fn a_search_that_a_later_copy_of_the_store_saw_to_its_end_ends_as_it_did_t
         let stores = Stores::new();
         let judge = lockstep_episode::Member { verdict: true, ..lockstep_episode::Member::new("judge", ["true"]) };
         let episode = Episode::new("e", vec![lockstep_episode::Member::new("m", ["true"]), judge]);
-        let search = SearchSettings { goal: Goal::All, for_ns: if is_cancelled { u64::MAX / 4 } else { 1 } };
+        let search = SearchSettings::new(Goal::All, if is_cancelled { u64::MAX / 4 } else { 1 });
         let submission = serde_json::json!({"episodes": [episode], "repeat": 1, "search": search});
         let submission = serde_json::from_value(submission).unwrap();
         stores.lead(async |leader| Batches::of(leader).submit(BATCH, submission).await.unwrap()).await;

@@ -4,7 +4,7 @@ use super::*;
 use crate::principal::Principal;
 use std::{fs, path::PathBuf};
 
-pub(super) const SEARCH: Option<SearchSettings> = Some(SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 });
+pub(super) const SEARCH: Option<SearchSettings> = Some(SearchSettings::new(Goal::Shrink, u64::MAX / 4));
 
 impl Stores {
     pub(super) async fn lead<T>(&self, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> T {
