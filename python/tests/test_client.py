@@ -369,6 +369,16 @@ def test_a_search_gives_its_findings_and_raises_if_it_could_not_look(lockstep_fa
         lockstep_farm.search(episode, seconds=0, out=tmp_path)
 
 
+def test_a_search_ends_after_its_branches(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text(
+        "seed = 1\ncomputing = 'free'\nsweep = [{ actions = ['freeze'], faults = 1 }]\n"
+        "member = [{ name = 'm', command = ['sleep', '1h'] },"
+        "{ name = 'judge', verdict = true, command = ['sleep', '600'] }]"
+    )
+    assert lockstep_farm.search(episode, seconds=3600, branches=10, out=tmp_path).branches >= 10
+
+
 def test_a_slow_disk_slows_a_flushed_write(cluster: Cluster) -> None:
     before = cluster.slow_disk("redis", flush=0.5)
     cluster.exec("redis", ["redis-cli", "incr", "counter"])

@@ -149,14 +149,18 @@ class Farm:
         seconds: float,
         out: str | os.PathLike[str],
         first: bool = False,
+        branches: int | None = None,
         seed: int | None = None,
         vars: Mapping[str, object] | None = None,
         images: str | os.PathLike[str] | None = None,
     ) -> Search:
-        """Searches for this much real time, and writes each distinct failure, shrunk, to a folder in ``out``."""
+        """Searches for this much real time, and writes each distinct failure, shrunk, to a folder in ``out``.
+
+        With ``branches`` it also stops looking once that many have begun.
+        """
         flags = [
             f"--for={nanoseconds(seconds)}ns",
-            *_flags(vars, seed=seed, images=images),
+            *_flags(vars, branches=branches, seed=seed, images=images),
             *(["--first"] if first else []),
         ]
         return self._search("search", episode, out, *flags)

@@ -104,6 +104,19 @@ fn a_search_in_which_no_fault_happens_is_no_pass() {
 }
 
 #[test]
+fn a_search_ends_after_its_branches_or_its_time_whichever_comes_first() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", after_a_restart("true", "faults = 1"));
+    let branches = |flags: &[&str]| {
+        let search = scratch.lockstep(&[&["search", "e.toml", "--jobs", "1", "--json"], flags].concat());
+        search.stdout.parse::<Value>().unwrap()["branches"].as_u64().unwrap()
+    };
+    assert_eq!(branches(&["--branches", "11", "--for", "1h"]), 11);
+    assert!(branches(&["--branches", "1000000", "--for", "1ms"]) < 1000);
+    scratch.lockstep(&["search", "e.toml", "--branches", "0"]).exits(2);
+}
+
+#[test]
 fn shrinking_drops_and_shortens_faults() {
     let scratch = Scratch::new();
     let faults = r#"fault = [

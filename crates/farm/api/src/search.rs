@@ -3,7 +3,7 @@
 use crate::{ClusterId, Outcome, Record};
 use lockstep_episode::{Episode, Fault, ForkPoint};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU64};
 use utoipa::ToSchema;
 
 /// What to do with a submission's one episode, or with the two of a retry.
@@ -14,11 +14,15 @@ pub struct SearchSettings {
     /// The real time to look for. Branches that have begun by then may end, and failures be shrunk, for as long again, or
     /// a minute.
     pub for_ns: u64,
+    /// It also stops looking once this many branches have begun. This is only for the goals `all` and `first`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub branches: Option<NonZeroU64>,
 }
 
 impl SearchSettings {
     pub const fn new(goal: Goal, for_ns: u64) -> Self {
-        Self { goal, for_ns }
+        Self { goal, for_ns, branches: None }
     }
 }
 

@@ -123,11 +123,19 @@ impl Ledger {
         Some(entry)
     }
 
-    /// How many branches have begun and not been heard of, but for some jobs'. A trunk on its way counts as one.
+    /// How many branches have begun and not been heard of, but for some jobs'.
+    pub fn begun(&self, left_out: &BTreeSet<u32>) -> usize {
+        self.exploring(left_out).map(|progress| progress.begun.len()).sum()
+    }
+
+    /// Those, and one for each trunk on its way.
     pub fn unheard(&self, left_out: &BTreeSet<u32>) -> usize {
+        self.begun(left_out) + self.exploring(left_out).filter(|progress| progress.is_booting()).count()
+    }
+
+    fn exploring(&self, left_out: &BTreeSet<u32>) -> impl Iterator<Item = &Progress> {
         let jobs = self.0.iter().filter(|(number, job)| job.sweep().is_some() && !left_out.contains(number));
-        let count = |progress: &Progress| progress.begun.len() + usize::from(progress.is_booting());
-        jobs.map(|(_, job)| count(&job.progress)).sum()
+        jobs.map(|(_, job)| &job.progress)
     }
 
     /// The runs that jobs follow.

@@ -195,6 +195,9 @@ impl Search {
             return Some(format!("the episode and its sweeps mute too many patterns; list at most {MAX_MUTES}"));
         }
         let why = match (settings.goal, episodes, retry) {
+            (Goal::Shrink | Goal::Retry, ..) if settings.branches.is_some() => {
+                "only the goals `all` and `first` take `branches`"
+            }
             (Goal::Retry, [old, new], Some(retry)) => return Retry::refusal(old, new, retry),
             (Goal::Shrink, [_], Some(RetrySettings { record, .. })) if !failure::all(record).is_empty() => return None,
             (Goal::Shrink, [_], Some(_)) => "the record is not of a failed run",
@@ -302,10 +305,13 @@ impl Search {
         self.watch.restart();
     }
 
+    fn overrun_jobs(&self) -> BTreeSet<u32> {
+        self.overruns.iter().filter_map(|overrun| overrun.job).collect()
+    }
+
     /// The branches that have begun and are in no other count. Once it has all that it wants, it has given them up.
     fn unheard(&self, elapsed: Duration) -> u64 {
-        let overruns = self.overruns.iter().filter_map(|overrun| overrun.job).collect();
-        let unheard = self.under_way.unheard(&overruns) + self.orphans.len();
+        let unheard = self.under_way.unheard(&self.overrun_jobs()) + self.orphans.len();
         if self.wants_verdicts() || !self.is_over(elapsed) { unheard as u64 } else { 0 }
     }
 

@@ -62,7 +62,13 @@ impl Search {
                 self.found.is_empty() && self.status.branches < tries
             }
         };
-        wanted && !hopeless && elapsed < self.time()
+        let has_enough = self.settings.branches.is_some_and(|most| self.branches_begun() >= most.get());
+        wanted && !hopeless && !has_enough && elapsed < self.time()
+    }
+
+    /// One that was cut off and runs again counts once.
+    fn branches_begun(&self) -> u64 {
+        self.status.branches + (self.under_way.begun(&self.overrun_jobs()) + self.orphans.len()) as u64
     }
 
     pub(crate) fn time(&self) -> Duration {

@@ -23,7 +23,10 @@ use futures_util::TryFutureExt;
 use lockstep_api::{Goal, Outcome, Record, RetrySettings, SearchSettings, Submission, word};
 use lockstep_episode::{Episode, units};
 use lockstep_record::signs;
-use std::path::{Path, PathBuf};
+use std::{
+    num::NonZeroU64,
+    path::{Path, PathBuf},
+};
 
 #[derive(clap::Args)]
 pub struct Search {
@@ -32,6 +35,9 @@ pub struct Search {
     /// The real time to look for. Shrinking what was found may take as long again
     #[arg(long = "for", value_name = "TIME", default_value = "10m", value_parser = units::parse_duration)]
     for_ns: u64,
+    /// Stop looking once this many branches have begun, if that is before --for is up
+    #[arg(long, value_name = "N")]
+    branches: Option<NonZeroU64>,
     /// Stop at the first failure, once it is shrunk
     #[arg(long)]
     first: bool,
@@ -95,11 +101,11 @@ struct Shared {
 
 impl Search {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let Self { file, for_ns, first, out, shared, overrides } = self;
+        let Self { file, for_ns, branches, first, out, shared, overrides } = self;
         let plan = async |_: &Destination| {
             let mut episode = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             episode.branches.retain(|_| episode.sweeps.is_empty());
-            let search = SearchSettings { goal: if first { Goal::First } else { Goal::All }, for_ns };
+            let search = SearchSettings { goal: if first { Goal::First } else { Goal::All }, for_ns, branches };
             Ok(Plan { episodes: vec![episode], results: None, search, retry: None })
         };
         shared.run(plan, out, printer).await
