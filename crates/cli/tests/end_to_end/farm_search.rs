@@ -103,11 +103,11 @@ fn a_search_that_ends_deletes_no_recording_that_a_caller_has_stored() {
 fn a_search_runs_again_what_a_lost_host_or_leader_had_begun() {
     let nodes = Nodes::new(1);
     let (mut controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
-    // The failure comes after a recovery that outlasts the time to look. A slow flush takes real time, and needs no core.
+    // The failure comes after a recovery that outlasts the looking. A slow flush takes real time, and needs no core.
     let episode = EPISODE.replace("echo booted twice", "echo > /log; sync /log; echo booted twice");
     let slow = "[[fault]]\nat = '500ms'\ndisk = { member = 'victim', flush = '5s' }\n";
     nodes.write("e.toml", episode.replace("'restart', 'freeze'", "'restart'") + "faults = 1\n" + slow);
-    nodes.lockstep(&["search", "e.toml", "--for", "3s", "--first", "--detach", "--batch", "hunt"]).ok();
+    nodes.lockstep(&["search", "e.toml", "--branches", "2", "--first", "--detach", "--batch", "hunt"]).ok();
     let await_seconds = |least: f64| {
         let is_over = || nodes.batch("hunt")["state"] == "finished";
         eventually("time has passed", || (status(&nodes)["seconds"].as_f64() > Some(least) || is_over()).then_some(()));

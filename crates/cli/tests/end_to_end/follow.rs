@@ -101,7 +101,7 @@ fn a_search_sees_followed_lines() {
         let members =
             format!("{}follow = {paths:?}\n{}", member("m", &["sh", "-c", &format!("{script}; sleep 1h")]), judge(9));
         scratch.write("episode.toml", format!("{sweep}{members}"));
-        scratch.lockstep(&["search", "episode.toml", "--for", "3s", "--jobs", "2", "--json"]).json()["signs"]
+        scratch.lockstep(&["search", "episode.toml", "--branches", "40", "--jobs", "2", "--json"]).json()["signs"]
             .as_u64()
             .unwrap()
     });

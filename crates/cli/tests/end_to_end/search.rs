@@ -99,7 +99,8 @@ fn a_detached_search_of_a_mended_program_finds_nothing_and_names_what_it_missed(
 fn a_search_in_which_no_fault_happens_is_no_pass() {
     let scratch = Scratch::new();
     scratch.write("episode.toml", format!("fork_at = '10m'\n{TWO_STEPS}"));
-    scratch.lockstep(&["search", "episode.toml", "--for", "1s", "--jobs", "2"]).exits(3);
+    let search = scratch.lockstep(&["search", "episode.toml", "--branches", "24", "--jobs", "2"]).exits(3);
+    assert!(search.stderr.contains("every branch ended before its first fault"), "{}", search.stderr);
     assert!(!scratch.path("out/episode.failure-1").exists());
 }
 
@@ -228,7 +229,7 @@ fn a_boot_that_hangs_as_the_time_runs_out_is_no_pass() {
 fn a_muted_failure_that_ends_its_branch_is_counted_and_is_no_pass() {
     let scratch = Scratch::new();
     scratch.write("e.toml", after_a_restart("echo lost block $$; exit 1", r"mute = ['lost block \d+']"));
-    let search = scratch.lockstep(&["search", "e.toml", "--for", "5s", "--jobs", "2", "--json"]).exits(3);
+    let search = scratch.lockstep(&["search", "e.toml", "--branches", "40", "--jobs", "2", "--json"]).exits(3);
     assert!(search.stderr.contains("ended with a muted failure"), "{}", search.stderr);
     let status = search.stdout.parse::<Value>().unwrap();
     assert!(status["outcomes"]["muted"].as_u64() > Some(0) && status["shrink_runs"] == 0, "{status}");
@@ -246,7 +247,7 @@ fn a_run_goes_on_past_a_muted_assertion_and_so_does_all_that_is_made_of_it() {
     let episode = after_a_restart(restarted, "faults = 1, mute = ['cl.an']")
         .replace("name = 'server'", "name = 'server'\nfiles = { '/always.sh' = 'always.sh' }");
     scratch.write("e.toml", format!("computing = 'free'\nvars = {{ intact = 'false' }}\n{episode}"));
-    scratch.lockstep(&["search", "e.toml", "--first", "--for", "1m", "--jobs", "2"]).exits(1);
+    scratch.lockstep(&["search", "e.toml", "--first", "--jobs", "2"]).exits(1);
     scratch.lockstep(&["replay", "out/e.failure-1"]).exits(1);
     scratch.lockstep(&["shrink", "out/e.failure-1", "--out", "out/shrunk"]).exits(0);
     scratch.lockstep(&["run", "out/e.failure-1/branch.toml", "--out", "out/alone"]).exits(1);
@@ -259,7 +260,7 @@ fn a_run_goes_on_past_a_muted_assertion_and_so_does_all_that_is_made_of_it() {
         scratch.lockstep(&["retry", "out/e.failure-1", "e.toml", "--runs", "4", "--set", setting]).exits(code);
     }
     let search =
-        scratch.lockstep(&["search", "e.toml", "--for", "3s", "--jobs", "2", "--set", "intact=true", "--json"]);
+        scratch.lockstep(&["search", "e.toml", "--branches", "40", "--jobs", "2", "--set", "intact=true", "--json"]);
     let status = search.exits(0).stdout.parse::<Value>().unwrap();
     assert!(
         status["muted_passes"].as_u64() > Some(0) && status["muted"]["cl.an"] == status["muted_passes"],
@@ -276,7 +277,7 @@ fn each_test_that_a_runner_names_is_a_failure_of_its_own() {
         "e.toml",
         format!("computing = 'free'\nvars = {{ tests = 'TestKnown TestStore TestWebhook' }}\n{episode}"),
     );
-    let search = scratch.lockstep(&["search", "e.toml", "--for", "5s", "--jobs", "2", "--json"]).exits(1);
+    let search = scratch.lockstep(&["search", "e.toml", "--branches", "40", "--jobs", "2", "--json"]).exits(1);
     let status = search.stdout.parse::<Value>().unwrap();
     let tests = Vec::from_iter(status["findings"].as_array().unwrap().iter().map(|it| &it["failure"]["test"]));
     assert_eq!(tests, ["TestStore", "TestWebhook"]);
@@ -359,6 +360,8 @@ fn a_search_draws_signals_and_ports_and_shrinks_to_the_two_that_matter() {
         "e.toml",
         episode.replace(r#", "port"]"#, "]").replace("ports =", "# ").replace(r#"["helper"]"#, "['helpr']"),
     );
-    let misspelt = scratch.lockstep(&["search", "e.toml", "--for", "3s", "--jobs", "2"]);
-    assert!(misspelt.exits(3).stdout.contains("signal: 0 of client, 0 of server"));
+    let misspelt = scratch.lockstep(&["search", "e.toml", "--branches", "40", "--jobs", "2"]);
+    let misspelt = misspelt.exits(3);
+    assert!(misspelt.stdout.contains("signal: 0 of client, 0 of server"));
+    assert!(misspelt.stderr.contains("check its `processes`"), "{}", misspelt.stderr);
 }
