@@ -177,3 +177,14 @@ fn a_record_has_the_quiet_spells_for_a_search_to_go_by() {
     let seconds = Vec::from_iter(spells_ns.iter().flatten().map(|at_ns| at_ns / 1_000_000_000));
     assert!(seconds.starts_with(&[3, 5, 7, 17]), "{seconds:?}");
 }
+
+#[test]
+fn a_step_of_the_date_outlasts_a_spell_in_an_episode_that_0ff946fc_stored() {
+    let script = "sleep 3; before=$(date +%s); $ANTITHESIS_STOP_FAULTS 5; sleep 1; [ $(date +%s) -ge $before ]";
+    let scratch = with_commands(&[("t/singleton_driver_x", script)]);
+    scratch.write("e.toml", "compose = 'c.yaml'\nfault = [{at = '1s', clock = {member = 'client', ahead = '1h'}}]");
+    scratch.with_images(&["run", "e.toml"]).exits(1);
+    let episode: lockstep_episode::Episode = serde_json::from_str(&scratch.read("out/e/episode.json")).unwrap();
+    scratch.write("out/e/stored.toml", lockstep_episode::Episode { upgraded_from: Some(4), ..episode }.to_toml());
+    scratch.lockstep(&["run", "out/e/stored.toml", "--out", "stored"]).ok();
+}

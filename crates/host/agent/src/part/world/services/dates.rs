@@ -30,6 +30,10 @@ fn remember<T>(all: &mut Vec<T>, new: T) {
 impl World {
     pub(in super::super) fn note_date(&mut self, action: &Action, origin @ (at_ns, _): Origin) {
         let Action::Clock(clock) = action else { return };
+        // In earlier formats a step outlasts every spell.
+        if self.plan.episode.predates(5) {
+            return;
+        }
         let (right, dates, (step_ns, drift)) = (self.plan.date(), &mut self.services.dates, step_and_drift(clock));
         let date = dates.changed.entry(clock.member).or_insert(right);
         *date = date.changed(at_ns, step_ns, drift);
