@@ -35,6 +35,7 @@ n y n y  - y  GET /v1/batches/{id}
 n y n y  - y  GET /v1/batches/{id}/verdicts
 n y n y  - y  GET /v1/batches/{id}/failures
 n y n y  - y  GET /v1/batches/{id}/search
+n y n y  - y  GET /v1/batches/{id}/episodes/{index}
 y n n n  - n  PUT /v1/batches/{id}
 y n n n  - n  POST /v1/batches/{id}/cancel
 y n n n  - n  DELETE /v1/batches/{id}
