@@ -7,6 +7,7 @@ use super::{
     progress::Progress,
     save::Saver,
     summary::{Finished, Summary},
+    whole_plans::{Place, WholePlans, branch_alone},
 };
 use crate::{
     exit::{Exit, Failure, Result},
@@ -16,11 +17,9 @@ use crate::{
 };
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::maybe_done};
 use itertools::Itertools;
-use lockstep_api::{
-    Batch, Client, ClusterId, ErrorKind, FailureGroup, Outcome, Report, Verdict, WholePlan, results, word,
-};
+use lockstep_api::{Batch, Client, ClusterId, ErrorKind, FailureGroup, Outcome, Report, Verdict, word};
 use lockstep_episode::Episode;
-use std::{collections::HashSet, path::Path, pin::pin, time::Duration};
+use std::{collections::HashSet, pin::pin, time::Duration};
 use tokio::sync::Notify;
 
 /// Enough to hide a distant farm's round trips.
@@ -152,7 +151,9 @@ impl Collection<'_> {
         let progress = Progress::follow(self.client, &self.batch);
         let verdicts = self.client.verdicts(&self.batch.id, self.follow);
         let saver = Saver::new(self.client, self.destination, self.batch.episodes, self.batch.keep_warps);
-        let mut saved = pin!(verdicts.map(|verdict| self.take(verdict, &saver)).buffer_unordered(DOWNLOADS_AT_ONCE));
+        let plans = WholePlans::new(self.client, Some(&self.batch));
+        let mut saved =
+            pin!(verdicts.map(|verdict| self.take(verdict, &saver, &plans)).buffer_unordered(DOWNLOADS_AT_ONCE));
         let mut printed = Ok(());
         while let Some(Saved { finished, damage }) = saved.try_next().await? {
             printed = printed.and(progress.count(|| {
@@ -180,14 +181,26 @@ impl Collection<'_> {
         named.chain(counted).take((self.batch.episodes as usize).saturating_sub(heard.len()))
     }
 
-    async fn take(&self, verdict: lockstep_api::Result<Verdict>, saver: &Saver<'_>) -> Result<Saved> {
+    async fn take(
+        &self,
+        verdict: lockstep_api::Result<Verdict>,
+        saver: &Saver<'_>,
+        plans: &WholePlans<'_>,
+    ) -> Result<Saved> {
         match (self.temporary, &verdict) {
-            (Some(farm), Ok(own)) => farm.hand_over(own.cluster, own.branch.is_some(), self.save(verdict, saver)).await,
-            _ => self.save(verdict, saver).await,
+            (Some(farm), Ok(own)) => {
+                farm.hand_over(own.cluster, own.branch.is_some(), self.save(verdict, saver, plans)).await
+            }
+            _ => self.save(verdict, saver, plans).await,
         }
     }
 
-    async fn save(&self, verdict: lockstep_api::Result<Verdict>, saver: &Saver<'_>) -> Result<Saved> {
+    async fn save(
+        &self,
+        verdict: lockstep_api::Result<Verdict>,
+        saver: &Saver<'_>,
+        plans: &WholePlans<'_>,
+    ) -> Result<Saved> {
         let Verdict { episode: index, repeat, branch, cluster, report, .. } = match verdict {
             Err(error) if error.kind == ErrorKind::Damaged => {
                 return Ok(Saved { finished: None, damage: Some(error.message) });
@@ -198,8 +211,9 @@ impl Collection<'_> {
             Ok(_) => title(&format!("{}.{index}", report.name), repeat, self.numbered),
             Err(_) => title(&report.name, repeat, self.numbered),
         };
-        let ended = Ended { name, cluster, report, episode: self.episodes.get(index as usize), branch };
-        let (mut finished, damage) = ended.save(saver, self.brief).await?;
+        let place = Place { index: Some(index), episode: self.episodes.get(index as usize), branch };
+        let ended = Ended { name, cluster, report, place };
+        let (mut finished, damage) = ended.save(saver, plans, self.brief).await?;
         finished.iter_mut().for_each(|finished| finished.page = self.links().map(|links| links.episode(cluster)));
         Ok(Saved { finished: finished.map(|finished| ((index, repeat, branch), finished)), damage })
     }
@@ -219,12 +233,14 @@ pub async fn one(
     destination.prepare()?;
     let (name, branch) = (format!("{}.{cluster}", report.name), status.source.map(|_| 0));
     let outcome = report.outcome;
-    let warps = match &status.batch {
-        Some(batch) => client.batch(batch).await?.keep_warps,
-        None => false,
+    let batch = match &status.batch {
+        Some(batch) => Some(client.batch(batch).await?),
+        None => None,
     };
-    let ended = Ended { name, cluster, report, episode: None, branch };
-    let (finished, damage) = ended.save(&Saver::new(client, destination, 1, warps), false).await?;
+    let (warps, plans) =
+        (batch.as_ref().is_some_and(|batch| batch.keep_warps), WholePlans::new(client, batch.as_ref()));
+    let ended = Ended { name, cluster, report, place: Place { index: None, episode: None, branch } };
+    let (finished, damage) = ended.save(&Saver::new(client, destination, 1, warps), &plans, false).await?;
     let mut summary = Summary::new(printer, 1);
     if let Some(finished) = finished {
         cases.add(&finished)?;
@@ -240,16 +256,18 @@ struct Ended<'a> {
     name: String,
     cluster: ClusterId,
     report: Report,
-    /// As it was submitted, if this command did that.
-    episode: Option<&'a Episode>,
-    /// Its place there, if it is a branch.
-    branch: Option<u32>,
+    place: Place<'a>,
 }
 
 impl Ended<'_> {
     /// Also says what the farm has lost of it.
-    async fn save(self, saver: &Saver<'_>, brief: bool) -> Result<(Option<Finished>, Option<String>)> {
-        let Self { name, cluster, mut report, episode, branch } = self;
+    async fn save(
+        self,
+        saver: &Saver<'_>,
+        plans: &WholePlans<'_>,
+        brief: bool,
+    ) -> Result<(Option<Finished>, Option<String>)> {
+        let Self { name, cluster, mut report, place: place @ Place { episode, branch, .. } } = self;
         let passed = report.outcome == Outcome::Pass;
         // Earlier releases stored none.
         report.id = Some(cluster);
@@ -267,11 +285,7 @@ impl Ended<'_> {
                 fetched.draft.folder.write_episode(alone)?;
             }
             if matches!(report.outcome, Outcome::Fail | Outcome::Timeout) {
-                let ran = || results::read_episode(fetched.draft.path()).ok();
-                let whole = alone.clone().map_or_else(|| episode.cloned().or_else(ran), Result::ok);
-                // A replay may be that of a run which was shrunk, or which ended before its fork.
-                let is_replay = episode.is_some_and(|episode| episode.follow.is_some());
-                fetched.draft.folder.write_plan(whole.filter(|_| !is_replay).as_ref().map(WholePlan::of))?;
+                fetched.draft.folder.write_plan(plans.of(cluster, fetched.draft.path(), place).await?)?;
             }
             lost_members = fetched.lost_members;
             let damage = fetched.lack.as_ref().map(|lack| format!("{about}: {lack}"));
@@ -279,23 +293,4 @@ impl Ended<'_> {
         };
         Ok((Some(Finished::new(name, report, cluster, folder, episode, alone, lost_members)), damage))
     }
-}
-
-/// A branch as a plain episode, which names only the uploads in its folder, or why that cannot be made.
-fn branch_alone(folder: &Path, submitted: Option<&Episode>, branch: u32) -> Result<Episode, &'static str> {
-    let ran = results::read_episode(folder).map_err(|_| "its results do not have the episode as it ran")?;
-    let Some((submitted, branch)) =
-        submitted.and_then(|episode| Some((episode, episode.branches.get(branch as usize)?)))
-    else {
-        return Some(ran.with_one_seed())
-            .filter(|ran| ran.as_branch.iter().any(|fork| !fork.is_to_own_seed()))
-            .ok_or("it ended before its fork");
-    };
-    // A trunk that ended before the fork never heard of the branch's faults.
-    let mut alone = submitted.only_branch(branch);
-    let (shared, own): (Vec<_>, Vec<_>) = ran.as_branch.into_iter().partition(|fork| fork.is_to_own_seed());
-    alone.as_branch.retain(|fork| !fork.is_to_own_seed());
-    alone.as_branch.iter_mut().zip(own).for_each(|(fork, taken)| fork.seed = taken.seed);
-    alone.as_branch.splice(..0, shared);
-    Ok(Episode { members: ran.members, seed: ran.seed, date_ns: ran.date_ns, ..alone }.with_one_seed())
 }

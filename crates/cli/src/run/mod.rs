@@ -22,6 +22,7 @@ mod search;
 mod summary;
 pub mod toolchain;
 mod uploads;
+mod whole_plans;
 mod why;
 pub mod written;
 

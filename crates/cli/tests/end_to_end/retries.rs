@@ -117,3 +117,57 @@ fn a_retry_that_is_out_of_time_says_so() {
     let said = scratch.lockstep(&["retry", "out/e", "e.toml", "--set", "most=20", "--for", "1ms"]).exits(3).stdout;
     assert!(said.contains("time was up; raise --for") && !said.contains("too seldom"), "{said}");
 }
+
+/// Fetches the run of a folder by its id, and gives the new folder.
+fn by_id(farm: &Farm, folder: &str) -> String {
+    let report: Value = farm.read(&format!("{folder}/report.json")).parse().unwrap();
+    let (name, id) = (report["name"].as_str().unwrap(), report["id"].as_str().unwrap());
+    farm.lockstep(&["collect", id, "--out", &format!("by-id/{name}.{id}")]).exits(1);
+    format!("by-id/{name}.{id}")
+}
+
+#[test]
+fn a_run_that_is_fetched_by_its_id_has_its_whole_plan_or_none() {
+    let farm = Farm::up(1);
+    fail(&farm, &format!("fork_at = '12s'\n{}{SWEEP}", faults(&[1, 9])));
+    farm.lockstep(&["shrink", "out/e.sweep-0"]).ok();
+    farm.lockstep(&["replay", "shrunk/e.sweep-0"]).exits(1);
+    fail(&farm, &faults(&[1, 9]));
+    // A patience of 12 s is enough for the trunk's fault, and not for the sweep's.
+    for (folder, of_half_a_fix) in [
+        ("shrunk/e.sweep-0", "still_fails"),
+        ("out/e.sweep-0", "no_verdict"),
+        ("replays/e.sweep-0", "no_verdict"),
+        ("out/e", "fixed"),
+    ] {
+        assert_eq!(conclusion(&farm, &by_id(&farm, folder), &["most=12"]), of_half_a_fix, "{folder}");
+    }
+}
+
+#[test]
+fn a_collected_branch_that_failed_before_its_fork_has_its_whole_plan() {
+    let farm = Farm::up(1);
+    farm.write("e.toml", format!("{MEMBER}fork_at = '12s'\n{}{SWEEP}", faults(&[1, 9])));
+    farm.lockstep(&["run", "e.toml", "--batch", "b", "--detach"]).ok();
+    farm.lockstep(&["collect", "b"]).exits(1);
+    farm.write("e.toml", format!("{MEMBER}{}", faults(&[1, 9])));
+    assert_eq!(conclusion(&farm, "out/e.sweep-0", &["most=12"]), "still_fails");
+    assert_eq!(conclusion(&farm, "out/e.sweep-0", &["most=20"]), "fixed");
+}
+
+#[test]
+fn a_known_failure_later_in_the_whole_plan_is_named_as_what_withholds_a_fix() {
+    let farm = Farm::up(1);
+    let episode = r#"computing = 'free'
+        seed = 1
+        mute = ['cold']
+        vars = { db = 'exit 1', cache = 'exit 2' }
+        fault = [{ at = '5s', restart = 'db' }, { at = '20s', restart = 'cache' }]
+        member = [{ name = 'db', command = ['sh', '-c', 'mkdir /b || {db}; sync; sleep 1d'] },
+            { name = 'cache', command = ['sh', '-c', 'mkdir /b || { echo cold >&2; {cache}; }; sync; sleep 1d'] },
+            { name = 'driver', verdict = true, command = ['sleep', '60'] }]"#;
+    farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
+    let said = farm.lockstep(&["retry", "out/e", "e.toml", "--runs", "3", "--set", "db=true"]).exits(3).stdout;
+    assert!(said.contains("3 runs survived the failure's own faults") && said.contains("whole plan"), "{said}");
+    assert_eq!(conclusion(&farm, "out/e", &["db=true", "cache=true"]), "fixed");
+}

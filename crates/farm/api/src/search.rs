@@ -270,6 +270,9 @@ pub struct Retried {
     /// Times of the faults in the run's last quarter at which the new programs failed that way. They count as a last check.
     #[serde(default)]
     pub late_failures_ns: Vec<u64>,
+    /// How many of the new programs' runs survived the failure's own faults, and failed in another way in its whole plan.
+    #[serde(default)]
+    pub other_failures_in_plan: u32,
     /// If the two failed equally often, the chance that no more than this share of the failures would be the new ones'.
     pub chance: f64,
     pub conclusion: Conclusion,

@@ -175,8 +175,17 @@ fn rate(when: &str, of: &Rate) -> String {
     [failed, others].into_iter().chain((of.cued_faults > 0).then_some(cues)).filter(|text| !text.is_empty()).join("; ")
 }
 
-/// What `fixed` does not cover.
+/// What `fixed` does not cover, or that another bug in the whole plan may have withheld it.
 fn limits(retried: &Retried) -> Vec<String> {
+    if retried.other_failures_in_plan > 0
+        && matches!(retried.conclusion, Conclusion::FailsOtherwise | Conclusion::NoVerdict)
+    {
+        return vec![format!(
+            "{} survived the failure's own faults, and failed in another way in its branch's whole plan; the old programs \
+             may have that bug too, so mend it as well, or see \"Checking a fix\" in the manual",
+            counted(retried.other_failures_in_plan.into(), "run")
+        )];
+    }
     let time = |at_ns: &u64| format_duration(at_ns - at_ns % 1_000_000);
     let excused = |times_ns: &[u64], who: &str, excuse: &str| {
         let more = times_ns.len().checked_sub(TIMES_LISTED).filter(|more| *more > 0).map(|more| format!("{more} more"));

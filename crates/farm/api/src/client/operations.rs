@@ -65,6 +65,12 @@ impl Client {
         self.get(&["batches", id, "search"]).await
     }
 
+    /// One of a batch's episodes as it was submitted, with all its branches.
+    pub async fn submitted_episode(&self, id: &str, index: u32) -> Result<Episode> {
+        let index = index.to_string();
+        self.ask_at_length(|| self.request(Method::GET, &["batches", id, "episodes", &index])).await
+    }
+
     /// A batch's failures so far, grouped by cause, the commonest first.
     pub async fn failures(&self, id: &str) -> Result<Vec<FailureGroup>> {
         self.ask_at_length(|| self.request(Method::GET, &["batches", id, "failures"])).await

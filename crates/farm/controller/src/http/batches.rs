@@ -12,7 +12,7 @@ use crate::{
 };
 use axum::{
     Extension, Json,
-    extract::{FromRequestParts, Query, Request},
+    extract::{FromRequestParts, Path, Query, Request},
     http::{Method, request::Parts},
     middleware::{self, Next},
     response::Response,
@@ -22,6 +22,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     BATCH_STAMP, Batch, ErrorKind, Result, SearchStatus, Submission, Team, VerdictLine, pipe, socket::with_beats,
 };
+use lockstep_episode::Episode;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(cancel_batch))
         .routes(routes!(list_verdicts))
         .routes(routes!(get_search))
+        .routes(routes!(get_episode))
         .route_layer(middleware::from_fn(tell_apart))
         .routes(routes!(list_batches))
 }
@@ -144,6 +146,18 @@ async fn cancel_batch(
     BatchKey(key): BatchKey,
 ) -> Reply<Json<Batch>> {
     Ok(Json(for_caller(&leader, &who, Batches::of(&leader).cancel(&key).await?)))
+}
+
+/// One of a batch's episodes, as it was submitted
+#[utoipa::path(get, path = "/v1/batches/{id}/episodes/{index}",
+    params(BatchKey, ("index" = u32, Path, description = "As in a verdict's `episode`")),
+    responses((status = 200, body = Episode), Failure))]
+async fn get_episode(
+    Extension(leader): Leading,
+    BatchKey(key): BatchKey,
+    Path((_, index)): Path<(String, u32)>,
+) -> Reply<Json<Episode>> {
+    Ok(Json(Batches::of(&leader).episode(&key, index).await?))
 }
 
 /// What a search has found

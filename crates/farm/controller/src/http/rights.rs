@@ -39,7 +39,7 @@ fn need(method: &Method, route: &str) -> Need {
         ("GET", ["ping" | "token"] | ["lifelines" | "requests", _] | ["files", _, "present"]) => Need::Token,
         ("GET", ["metrics"]) => Need::Right(&[Right::ReadAll]),
         ("GET", ["hosts" | "teams" | "batches" | "clusters"] | ["files" | "batches" | "clusters", _])
-        | ("GET", ["batches", _, "verdicts" | "search" | "failures"])
+        | ("GET", ["batches", _, "verdicts" | "search" | "failures"] | ["batches", _, "episodes", _])
         | ("GET", ["clusters", _, "wait" | "record" | "logs" | "warps" | "output"])
         | ("POST", ["clusters", _, "recording"]) => Need::READ,
         ("PUT", ["files" | "batches" | "owners", _] | ["snapshots"])

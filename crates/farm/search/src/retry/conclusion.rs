@@ -86,7 +86,18 @@ impl Retry {
         };
         let failure = [&self.failure].into_iter().chain(&self.also).find(recurs).unwrap_or(&self.failure).clone();
         let (untried_ns, [early_failures_ns, late_failures_ns]) = (self.gaps.widest_ns(), self.margins.failures_ns());
-        Retried { failure, before, after, file, untried_ns, early_failures_ns, late_failures_ns, chance, conclusion }
+        Retried {
+            failure,
+            before,
+            after,
+            file,
+            untried_ns,
+            early_failures_ns,
+            late_failures_ns,
+            other_failures_in_plan: self.other_failures_in_plan,
+            chance,
+            conclusion,
+        }
     }
 }
 

@@ -66,6 +66,9 @@ pub struct Retry {
     /// The failures of each trial of the new programs that met all its faults, and failed only in other ways.
     #[serde(default)]
     otherwise: Vec<BTreeSet<Fingerprint>>,
+    /// As in [`lockstep_api::Retried`].
+    #[serde(default)]
+    other_failures_in_plan: u32,
     /// For each side, the trials whose aimed run failed only in other ways: those ways, and whether it met all its faults.
     #[serde(default)]
     diverted: [Vec<(BTreeSet<Fingerprint>, bool)>; 2],
@@ -182,6 +185,7 @@ impl Retry {
             also,
             companions: in_any_build(old, &failure::all(&settings.record)).collect(),
             otherwise: Vec::new(),
+            other_failures_in_plan: 0,
             diverted: Default::default(),
             times: Times::of(new),
             margins: Margins::default(),
@@ -347,9 +351,11 @@ impl Retry {
         let new = &mut self.sides[1];
         let missed = self.whole.as_ref().and_then(|whole| whole.first_missed(&new.episode, record));
         if !failure::all(record).is_empty() {
+            let was_clean = trial.others.is_empty();
             if self.hear_of_failures(number, &mut trial, &run, record, unmuted()) {
                 return self.sides[1].rate.failed += 1;
             }
+            self.other_failures_in_plan += u32::from(was_clean);
             trial.was_cut_short |= missed.is_some();
         } else if shift.follow.is_some() && could_not_follow(record) {
             trial.shifts.push(Shift { follow: None, ..shift });

@@ -42,6 +42,14 @@ impl<'a> Batches<'a> {
         Ok(self.leader.farm().batch(id)?.describe(id))
     }
 
+    /// One of its episodes, as it was submitted.
+    pub async fn episode(self, id: &str, index: u32) -> Result<lockstep_episode::Episode> {
+        let digest = self.leader.farm().batch(id)?.record.submission.clone();
+        let api::Submission { episodes, .. } = self.leader.objects().value(&digest).await?;
+        let beyond = api::ErrorKind::BadInput.because(format!("the index must be below {}", episodes.len()));
+        episodes.into_iter().nth(index as usize).ok_or(beyond)
+    }
+
     /// It need not wait for the store.
     pub fn describe_committed(self, id: &str) -> Result<api::Batch> {
         self.leader
