@@ -33,5 +33,23 @@ Several simulated programs took it for granted that every run has a fault. The f
 ## What is left
 
 - A written fault of the whole plan that never acts gives `no_verdict`, as `run` gives `incomplete`. Only a new failure with a corrected file changes that plan.
-- A search's whole plan is harsher than its shrunk finding, so another bug may show in it and give `fails_otherwise`. Muting that bug is the way on.
-- `collect` cannot ask a farm for a batch's episodes, so it knows no plan of a branch that failed before its fork.
+- A search's whole plan is harsher than its shrunk finding, so another bug may show in it and give `fails_otherwise`. Muting it helps only if it is an assertion, since a muted exit still ends the plan.
+
+## What a tester found
+
+The tester was a model that wrote none of this.
+
+| found | answer |
+|---|---|
+| `collect ID` of a finding, a replay or a trunk [stored the run's own faults as the whole plan](bugs/collect-by-id-takes-a-shrunk-run-for-the-whole-plan.md), which gave a false `fixed` | Mended |
+| A true fix [could not get `fixed`](bugs/collected-branch-has-no-whole-plan.md) if its branch had failed before the fork and came through `collect` | Mended |
+| A stored episode of 0ff946fc [had its date stepped back](bugs/spell-steps-back-a-stored-episodes-date.md) | Mended |
+| With a second bug later in the whole plan, a true fix of the first gets `fails_otherwise`, and `no_verdict` once the second is muted. 0ff946fc said `fixed` | Kept, since the muted exit could hide the first bug under later faults, as it could in a search. The output now names the whole plan, and the manual gives the way on |
+| [A replay's folder of 0ff946fc](bugs/retry-takes-an-earlier-releases-replay-for-a-whole-plan.md) passes for a plain run's | Open |
+| [An old JUnit file behind a link](bugs/old-junit-file-behind-a-link-is-the-cause.md) still counts | Open |
+
+These held:
+
+- A failure during set-up, from a sweep and from a search: `fixed` for a fix, and `still_fails` for no change and for a bug that moved to the restart.
+- A file with 3,000 branches. All ran, in 66 s on four crowded cores with a debug build.
+- A search and two retries that 0ff946fc had accepted, across an upgrade of the farm, and the same `retry --batch` again after it. The retries ended with `no_verdict`, as the changelog says.
