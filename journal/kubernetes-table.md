@@ -10,6 +10,7 @@ So no stored format changed, a farm needs no upgrade, and a result replays with 
 recognise such members by that variable, in order to give them their files.
 
 kubeadm's documents are written on the host, in `v1beta3` as kind's are. A kind file's patches are then plain merges, and can be refused before the boot.
+Patches for `v1beta4` have lists of flags, which a plain merge would replace, node labels and all. They are merged as maps, and the documents converted afterwards.
 
 ## Which time faults count from
 
@@ -49,7 +50,40 @@ containerd 1.7 passes over a `hosts.toml` that has a `server` and no `[host]` ta
 A test of a pod's first packet then still failed, 2 times of 2: the status also said that the pod had no sandbox, which counts as awaiting. That is now cleared too.
 The plugin also lists the namespace's policies once, and waits until the watch has them, since two watches keep no order between them.
 
+## Addresses for load balancers
+
+At first each control plane gave the first waiting Service the lowest free address (ab26f3bc). Two that had heard of different Services could give out the same one. That was seen in reading, and never in a run.
+An address now ends as the Service's cluster IP does, which the API server has made unique, so no leader is needed.
+
 ## Names
 
 CoreDNS forwards to the node's `resolv.conf`, whose server is on loopback. The example replaced the `Corefile` with a list of members, and answered SERVFAIL for any other name.
 A relay of a dozen lines on the node's address keeps kubeadm's `Corefile`, and pods with `dnsPolicy: Default` work too.
+
+## What was checked
+
+Each was run once, with a debug build on four crowded cores.
+
+| check | result |
+|---|---|
+| Kubernetes 1.20's conformance tests, as 16 branches with two workers and stand-in images | 302 of 311 pass, in 7m47s |
+| That suite's NetworkPolicy tests | 30 pass. The four for SCTP that were run fail, since guests have none |
+| All three nodes lose power 0, 1, ... 29 s after the install of an operator with three Redis pods | 30 of 30 recover, in under a minute |
+| 33 public kind files, of eight projects | 15 are accepted, and were not booted. 18 are refused by name: nine for their release, three that kind's own tests hold invalid, two for a mount that is not there, and four for a key |
+| As `nobody`, with 1.31.4: the image's build, a power loss within `kubeadm init` and within a join, crashes, and a reboot of the control plane | pass |
+| Three control planes, of which the first is wiped, with a worker | all are ready two minutes later |
+| The nodes' image and a pinned image, both from a registry | pass |
+| `lockstep-node`'s share of ten calm minutes of three nodes | 6 of 5,015 ticks of the guests' CPU time. With the boot, 0.6 s of 94 s of real time |
+
+The nine conformance failures are among the ten that the example's cluster has:
+
+| tests | cause |
+|---|---|
+| 4 | wait for a service account or its token, for which 1.20 expects a Secret that Kubernetes no longer makes (inferred) |
+| 3 | expect old behaviour: an Event that can be changed, the format of `kubectl version`, and lax checking of unknown fields |
+| 1 | finds no current revision of a DaemonSet. The gap in versions is a guess, and it was not run on Linux |
+| 1 | needs the sample API server's image, which was not built |
+
+**The check of power losses was wrong twice.** At first it waited one second for 13 pods, and timed out on pods that were ready. Then it looked a name up once, as soon as all pods were ready, and 4 of 14 runs failed.
+A replay of one showed that the lookup came at 22 s, a second before the controller manager had its lease again, and that the same lookup worked later. CoreDNS had probably come back at another address, which nobody had yet published.
+The check now tries again, which 7 of the 30 needed.
