@@ -36,7 +36,7 @@ pub fn from_conda(packages: &BTreeSet<String>, prefix: &Path) -> io::Result<()> 
         return Ok(());
     }
     let mut create = Command::new("micromamba");
-    create.args(["create", "--yes", "--quiet", "--override-channels", "--channel", "conda-forge"]);
+    create.args(["create", "--yes", "--override-channels", "--channel", "conda-forge"]);
     // What it downloads goes with the rest of the work.
     run(create.arg("--root-prefix").arg(prefix.with_extension("root")).arg("--prefix").arg(prefix).args(packages))
         .map(drop)
