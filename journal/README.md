@@ -217,6 +217,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What a short process costs](cost-of-a-process.md)
 - [The seeds of tests](seeds-of-tests.md)
 - [Second readings of changed tests](second-readings.md)
+- [Second readings of the tests of restores and of `up`](second-readings-of-restores.md)
 - [Second readings of three older changes](second-readings-of-three-older-changes.md)
 - [Second readings of the tests of signals, crash loops and pytest](second-readings-of-verdicts.md)
 - [Second readings of the tests of `retry`, failures and searches](second-readings-of-retry.md)

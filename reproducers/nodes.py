@@ -101,7 +101,7 @@ class Farm:
 
     def require_failure_for_a_restore(self, cluster: str, *hosts: str) -> NoReturn:
         """Ends a reproducer. The cluster must fail for that reason, and leave no part on these hosts."""
-        status = until(lambda: (got := self.get(f"clusters/{cluster}")) and got["state"] == "failed" and got, 120)
+        status = until(lambda: (got := self.get(f"clusters/{cluster}")) and got["state"] == "failed" and got, 25)
         if not status or not status["report"]["reason"].startswith("the farm was restored"):
             done(1, f"it has not failed for the restore: {status or self.get(f'clusters/{cluster}')}")
         if self.command("resume", cluster).returncode == 0:

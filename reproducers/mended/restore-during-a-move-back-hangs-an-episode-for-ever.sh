@@ -34,7 +34,7 @@ def steps(farm):
     until(lambda: farm.get("hosts?up=2"), 300, "the farm")
     # The record's reading may give way to the part's own, so only a third one shows that it goes on.
     seen = set()
-    goes_on = until(lambda: seen.update(clocks()) or len(seen) > 2, 120)
+    goes_on = until(lambda: seen.update(clocks()) or len(seen) > 2, 15)
     done(int(not goes_on), f"it {'goes on' if goes_on else 'stands still'}: {seen}")
 
 run(steps)

@@ -4,7 +4,6 @@
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *
 from relay import *
-import glob
 
 def steps(farm):
     old_way, new_way = Relay(farm.address), Relay(farm.address)
@@ -43,7 +42,9 @@ def steps(farm):
     farm.spawn("controller", "--listen", farm.address, "--data", "controller")
     farm.spawn("agent", "--name", "c", "--listen", "127.0.0.1:0", "--data", "c")
     until(lambda: farm.get("hosts?up=2"), 300, "the old host, and another with room")
-    until(lambda: glob.glob("c/work/clusters/*"), 3)
+    # The new host would fail the cluster as it joins, and so hide a copy that had woken.
+    if not until(lambda: (farm.get(f"clusters/{cluster}") or {}).get("state") == "failed", 25):
+        done(1, f"the old copy lives, while its new host is away: {farm.get(f'clusters/{cluster}')}")
     new_way.is_cut = False
     farm.require_failure_for_a_restore(cluster, "a", "b", "c")
 
