@@ -229,6 +229,24 @@ fn a_move_waits_for_a_command_and_a_cluster_that_misses_the_deadline_fails() {
     assert_eq!(running(&attempt["id"])["members"]["m"]["host"], "a");
 }
 
+#[test]
+fn a_move_that_is_open_during_a_restore_of_a_whole_store_costs_no_cluster() {
+    for (step, spread, from) in [("saved", "1", "backup"), ("restored", "2", "--as-it-is")] {
+        let nodes = Nodes::new(1);
+        let _nodes = (nodes.controller(0, &["--data", "c0"]), ["a", "b", "c"].map(|name| nodes.mover(name, &[])));
+        let id = nodes.start_counters(spread);
+        let (source, before) = (nodes.host_of(&id, 0), sameness(&nodes, &id));
+        nodes.lockstep(&["backup", "--data", "c0", "backup"]).ok();
+        let go_on = nodes.stop_at(step, &source);
+        nodes.lockstep(&["restore", "--data", "c0", from]).ok();
+        go_on();
+        nodes.lockstep(&["drain", &source, "--wait"]).ok();
+        eventually("its hosts are back", || (nodes.status(&id)["state"] != "starting").then_some(()));
+        assert_eq!(sameness(&nodes, &id), before, "{step}");
+        assert_ne!(nodes.host_of(&id, 0), source);
+    }
+}
+
 /// Kills a node at each step of a move. Unless the cluster's one holder by then was killed, it must go on.
 fn kill_at_each_step(victim: &str, spread: &str) {
     let nodes = Nodes::new(1);

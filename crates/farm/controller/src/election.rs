@@ -142,6 +142,8 @@ impl<'a> Election<'a> {
             Err(error) => return self.controller.keep_following(self.followed.clone(), error).await,
         }
         let (state, lacking) = (self.follower.state().expect("it has just been read"), self.follower.lacking());
+        self.controller
+            .note_halted(Some(state).filter(|_| lacking.is_empty() && identity.is_only_being_restored(state)));
         if let Err(refusal) = identity.check(state) {
             // Other controllers may know no better.
             if let Some(seen) = identity.lost_from(state).filter(|_| lacking.is_empty()) {

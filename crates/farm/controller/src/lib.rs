@@ -9,6 +9,7 @@ mod budget;
 mod credentials;
 mod election;
 mod farm;
+mod halted;
 mod hooks;
 mod http;
 mod identity;
@@ -99,6 +100,7 @@ struct Controller {
     since: Instant,
     /// The agents that have lately asked it anything, at times that count from then.
     petitioners: parking_lot::Mutex<Petitioners<String>>,
+    halted: parking_lot::Mutex<Option<Arc<lockstep_state::State>>>,
 }
 
 impl Controller {
@@ -106,8 +108,8 @@ impl Controller {
         let credentials = Credentials::from_token(&config.token);
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
         let metrics = Metrics::new(config.objects.carried.clone());
-        let (since, petitioners) = (Instant::now(), <_>::default());
-        Ok(Arc::new(Self { config, credentials, role, metrics, peers, since, petitioners }))
+        let (since, (petitioners, halted)) = (Instant::now(), <_>::default());
+        Ok(Arc::new(Self { config, credentials, role, metrics, peers, since, petitioners, halted }))
     }
 }
 

@@ -63,7 +63,7 @@ pub use reach::stored_reach;
 pub use state::{Link, missing_upload, unknown_batch, unknown_cluster, uploads_of};
 pub use sweeper::drop_deleted;
 pub use teams::tokens::{keep_revocations, revoke};
-pub use whereabouts::{drop_drain_deadlines, keep_whereabouts};
+pub use whereabouts::{drop_drain_deadlines, keep_whereabouts, recorded};
 
 use crate::{Controller, journal::Journal};
 use lockstep_api::{ErrorKind, Result};

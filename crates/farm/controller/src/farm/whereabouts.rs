@@ -1,8 +1,8 @@
 //! What a restore cannot set back, since it is true of the machines.
 
-use super::state::{CLUSTER_FOLDER, ClusterRecord, HOST_FOLDER, HostRecord, Origin, host_key};
+use super::state::{CLUSTER_FOLDER, ClusterRecord, HOST_FOLDER, HostRecord, Origin, cluster_key, host_key};
 use crate::store::Write;
-use lockstep_api::Result;
+use lockstep_api::{ClusterId, Result, moving::Recorded};
 use lockstep_state::{Records, State};
 
 /// Gives a backup's state the hosts, and the places and clocks of its callers' clusters, of which the store's are later.
@@ -14,6 +14,12 @@ pub fn keep_whereabouts(state: &mut State, found: &State) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Where a state has a cluster, if that is on hosts.
+pub fn recorded(state: &State, id: ClusterId) -> Result<Option<Recorded>> {
+    let record = state.records.get::<ClusterRecord>(&cluster_key(id))?;
+    Ok(record.map(|record| Recorded { epoch: state.position().epoch, placement: Some(record.placement) }))
 }
 
 /// A backup's drain may have been undone since, and the host filled again. So it goes on, but fails no cluster.

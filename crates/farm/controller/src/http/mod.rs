@@ -198,7 +198,9 @@ async fn lead_or_follow(
     match role {
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
         Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, caller, request, roles).await?),
-        Role::Refusing { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
+        Role::Refusing { why, .. } if agents::is_theirs(request.uri()) => {
+            snapshots::answer_while_halted(&controller, request, ErrorKind::Unavailable.because(why)).await
+        }
         Role::Refusing { why, farm: Some(farm) } if request.method() == Method::GET => {
             request.extensions_mut().insert(farm.read(&controller, why).await?);
             Ok(next.run(request).await)

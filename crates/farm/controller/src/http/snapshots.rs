@@ -6,18 +6,21 @@ use super::{
     rights::Asking,
     streamed,
 };
+use crate::{Controller, credentials::Shown};
 use axum::{
-    Extension, Json, Router,
+    Extension, Json, RequestExt, Router,
     body::Body,
-    extract::Path,
-    response::Response,
+    extract::{MatchedPath, Path, Request},
+    response::{IntoResponse, Response},
     routing::{get, put},
 };
 use lockstep_api::{
-    ClusterId, StartRequest,
+    ClusterId, Error, StartRequest,
     moving::{Leaving, Placement, Progress, Recorded},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+const PLACEMENT: &str = "/v1/link/moves/{cluster}/{attempt}";
 
 pub fn routes() -> OpenApiRouter {
     OpenApiRouter::new().routes(routes!(save_cluster)).routes(routes!(upload_saved_cluster))
@@ -25,7 +28,7 @@ pub fn routes() -> OpenApiRouter {
 
 pub fn agents_routes() -> Router {
     Router::new()
-        .route("/v1/link/moves/{cluster}/{attempt}", get(placement_after))
+        .route(PLACEMENT, get(placement_after))
         .route("/v1/link/moves/{cluster}/{attempt}/{part}", get(departure))
         .route("/v1/link/leaving/{host}", put(let_leave))
 }
@@ -57,6 +60,16 @@ async fn placement_after(
     Path((id, attempt)): Path<(ClusterId, u64)>,
 ) -> Reply<Json<Recorded>> {
     Ok(Json(leader.placement_after(id, Placement(attempt)).await?))
+}
+
+/// Of agents' requests, only that for a placement can be answered with no leader.
+pub async fn answer_while_halted(controller: &Controller, mut request: Request, why: Error) -> Reply<Response> {
+    let is_due = request.extensions().get().map(MatchedPath::as_str) == Some(PLACEMENT)
+        && matches!(request.extensions().get(), Some(Shown::Operators));
+    match request.extract_parts::<Path<(ClusterId, u64)>>().await {
+        Ok(Path((id, _))) if is_due => Ok(Json(controller.placement_at_halt(id, why).await?).into_response()),
+        _ => Err(why)?,
+    }
 }
 
 async fn departure(

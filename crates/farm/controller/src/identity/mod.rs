@@ -225,10 +225,20 @@ impl Identity {
             let why = format!("--forget-farm names farm {}, whose store is there", state.farm);
             return Err(ErrorKind::BadInput.because(format!("{why}. Leave that out, or delete the store")));
         }
-        let mut seen = self.seen().filter(|(seen, _)| !self.yields(seen.farm, Some(state.farm)));
         let halt = Halt::of(state)?.filter(|halt| !halt.farm.is_some_and(|farm| self.has_given_up(farm)));
         halt.map_or(Ok(()), |halt| Err(ErrorKind::Unavailable.because(halt.why)))?;
+        self.check_notes(state)
+    }
+
+    fn check_notes(&self, state: &State) -> Result<()> {
+        let mut seen = self.seen().filter(|(seen, _)| !self.yields(seen.farm, Some(state.farm)));
         seen.try_for_each(|(seen, place)| check_against(state, seen, &place))
+    }
+
+    /// Whether a restore has halted a state that no node is known to have seen beyond.
+    pub(crate) fn is_only_being_restored(&self, state: &State) -> bool {
+        matches!(Halt::of(state), Ok(Some(Halt { farm: None, is_partial: false, seen: None, .. })))
+            && self.check_notes(state).is_ok()
     }
 
     /// What this controller has seen in this very store and the state lacks.
