@@ -160,6 +160,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Forks and paused trunks claim room as boots do](forks-claim-room.md)
 - [Moves that keep their cluster](moves-that-keep-their-cluster.md)
 - [Restores against moves](restores-against-moves.md)
+- [The farm as an episode](the-farm-as-an-episode.md)
 - [One reader for every archive](one-archive-reader.md)
 - [What one caller may hold](one-caller-against-all.md)
 - [Leads about the store that were run, or left](leads-of-the-store.md)

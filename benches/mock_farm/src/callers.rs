@@ -4,11 +4,9 @@ use crate::{Flags, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{Client, HostState, Outcome, Submission};
 use lockstep_episode::{Episode, Member, Warp};
+use mock_farm::agent::PROBE;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
-
-/// The name of an episode that takes no time.
-pub const PROBE: &str = "probe";
 
 fn submission(name: &str, command: &[&str], repeat: u32, jobs: Option<u32>) -> Result<Submission> {
     let member = Member { verdict: true, ..Member::new("m", command.iter().copied()) };

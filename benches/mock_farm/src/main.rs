@@ -2,27 +2,23 @@
 //!
 //! The agents run no guests, so the figures are the leader's ceiling. Its CPU time is the figure to compare.
 
-mod agent;
 mod bucket;
 mod callers;
 mod nodes;
 
-use agent::Fleet;
 use axum::body::Bytes;
 use bucket::Bucket;
 use clap::Parser;
 use lockstep_api::{BatchState, Client};
+use mock_farm::{Result, agent::Fleet};
 use nodes::Launcher;
 use std::{
-    error::Error,
     ops::RangeInclusive,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 use tokio::time::sleep;
-
-type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 /// Measures a leader with a queue, under agents that run no guests. The store and the results go to TMPDIR.
 #[derive(Parser)]
@@ -122,9 +118,7 @@ async fn main() -> Result<()> {
     let flags = &Flags::parse();
     let output = Bytes::from(vec![0; flags.output_bytes.unwrap_or(0) + lockstep_api::seal::SEAL_BYTES]);
     let upload = flags.output_bytes.map(|bytes| output.slice(..bytes));
-    let (running, silent, hurries) = Default::default();
-    let (cores, episode_seconds) = (flags.cores, flags.episode_seconds());
-    let fleet = Arc::new(Fleet { cores, episode_seconds, upload, running, silent, hurries });
+    let fleet = Arc::new(Fleet { upload, ..Fleet::new(flags.cores, flags.episode_seconds()) });
     if flags.join {
         fleet.join(&std::env::var("LOCKSTEP_SERVER")?, &std::env::var("LOCKSTEP_TOKEN")?, flags.hosts)?;
         return std::future::pending().await;
