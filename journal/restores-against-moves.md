@@ -60,6 +60,6 @@ The tester was a model that had written none of this.
 - **One needless loss,** [now mended](bugs/restore-of-a-whole-store-fails-a-moving-cluster.md): a restore of a whole store failed any cluster that was moving.
 - **Four scripts had become looser,** and [are strict again](second-readings-of-restores.md).
 - **The model does drive the product's code.** Agents and the leader decide through `Standing::take`, `Register::answer` and `Register::judge`, as it does. What lies around those is written by hand in the model, so we also [run real controllers under faults](the-farm-as-an-episode.md).
-- **These held.** A store and two backups that 0ff946fc's `up` had just made opened with no flag, and an older backup kept a later drain. A paused cluster kept its clock through six restores amid endless drains. All 128 tests of `checks/` passed.
+- **These held.** A store and two backups that 0ff946fc's `up` had just made opened with no flag, and an older backup kept a later drain. A paused cluster kept its clock through six restores amid endless drains. A restore that was held up for 63 s exited with 3 and changed nothing. All 128 tests of `checks/` passed.
 - **These stay.** A failed cluster's report may have the backup's clock. A cluster whose recorded host is gone, and whose other parts are all fenced, waits out its `patience`: such a part may as well be left over from an earlier move, so it proves nothing.
   By reading, a leader that dies as a search ends a run with no verdict can leave that run noted as kept, so that `backup` exits with 3. That errs on the safe side, and we did not get it to show.

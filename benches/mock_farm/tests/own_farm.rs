@@ -28,6 +28,11 @@ fn the_farm_keeps_its_promises_through_power_losses_a_partition_a_freeze_and_a_r
 }
 
 #[test]
+fn a_restore_of_a_whole_store_amid_moves_fails_no_cluster() {
+    check("farm", &["seconds=15", "restore=openly"], 0, "callers' failures: []");
+}
+
+#[test]
 fn the_driver_catches_a_cluster_that_lives_twice() {
     check("farm", &["seconds=15", "ignore_fences=true"], 1, "a cluster has lived twice");
 }

@@ -115,7 +115,9 @@ struct State {
 
 impl State {
     fn tell(&self, news: ToController) {
-        self.outbox.as_ref().map(|outbox| outbox.send(news));
+        if let Some(outbox) = &self.outbox {
+            let _ = outbox.send(news);
+        }
     }
 
     fn load(&self, is_heartbeat: bool) -> Load {

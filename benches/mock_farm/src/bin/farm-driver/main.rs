@@ -52,7 +52,7 @@ enum Restore {
     Openly,
     /// The same, once the store has lost everything.
     AfterLoss,
-    /// A planted breach: the driver goes on expecting later batches.
+    /// A planted breach: after such a loss the driver goes on expecting later batches.
     HidingBatches,
     /// A planted breach: it goes on expecting later verdicts.
     HidingVerdicts,
@@ -96,16 +96,10 @@ impl Flags {
         };
         let (known, folder) = (batches.known.clone(), eventually("a backup is made", back_up).await);
         batches.work_until(Instant::now() + 4 * ROUND).await;
-        if self.restore == Restore::AfterLoss {
-            let (method, url) = ("CONTROL".parse::<Method>().expect("it is a word"), format!("{}/swap", self.endpoint));
-            let lose = async || {
-                client
-                    .http()
-                    .request(method.clone(), format!("{url}/{}", lockstep_api::random_name()))
-                    .send()
-                    .await
-                    .ok()
-            };
+        if self.restore != Restore::Openly {
+            let method: Method = "CONTROL".parse().expect("it is a word");
+            let url = || format!("{}/swap/{}", self.endpoint, lockstep_api::random_name());
+            let lose = async || client.http().request(method.clone(), url()).send().await.ok();
             eventually("the store is lost", lose).await;
         }
         eventually("the farm is restored", async || self.on_store("restore", &folder).await).await;

@@ -22,9 +22,25 @@ impl Client {
         self.patiently(|| async { self.put_for(&["snapshots"], upload::body_of(File::open(path)?)).await }).await
     }
 
-    /// For an agent: what the store says of a cluster, once this try at a move is open no longer.
+    /// For an agent: what the store says of a cluster, once this try at a move is open no longer. It keeps asking.
     pub async fn placement_after(&self, id: ClusterId, attempt: Placement) -> Result<Recorded> {
-        self.get(&["link", "moves", &id.to_string(), &attempt.0.to_string()]).await
+        let path = ["link", "moves", &id.to_string(), &attempt.0.to_string()];
+        let ask = async |client: &Self| json(client.send(|| client.request(Method::GET, &path)).await?).await;
+        if let Ok(recorded) = ask(self).await {
+            return Ok(recorded);
+        }
+        // During a restore none leads and yet any can answer, so it does not wait for a leader to choose.
+        let keep_asking = async |server: &reqwest::Url| {
+            let client =
+                Self { failures: <_>::default(), chosen: <_>::default(), ..self.with_server(server.as_str())? };
+            loop {
+                match ask(&client).await {
+                    Err(_) => tokio::time::sleep(super::RETRY_GAP).await,
+                    recorded => return recorded,
+                }
+            }
+        };
+        futures_util::future::select_all(self.servers.iter().map(|server| Box::pin(keep_asking(server)))).await.0
     }
 
     /// For an agent: the part that is moving to it, as a tar archive.
