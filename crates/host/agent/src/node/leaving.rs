@@ -2,7 +2,8 @@
 
 use super::Node;
 use lockstep_api::{
-    link::SILENCE,
+    ClusterId,
+    link::{PartState, SILENCE},
     moving::{Leaving, Progress},
 };
 use std::time::Duration;
@@ -18,16 +19,27 @@ impl Node {
     /// Returns once the farm needs nothing more of this host, or the notice has run out.
     ///
     /// With no leader or no other host, the whole farm is likely to be stopping, so only an ephemeral agent waits for one.
-    /// Any other then has its deadline come at once, so that its clusters hand in what they have.
+    /// Any other then has its deadline come at once, so that its clusters hand in what they have in the rest of the notice.
     pub async fn leave(&self, notice: Duration) {
         let began = Instant::now();
         let patience = if self.agent.ephemeral { notice } else { PATIENCE_ALONE };
-        let (mut hopeful, mut deadline, mut end) = (began, notice - HANDING_IN.min(notice / 4), notice);
+        let handing_in = HANDING_IN.min(notice / 4);
+        let (mut hopeful, mut deadline, mut end) = (began, notice - handing_in, notice);
+        let mut collects_until = Some(notice - handing_in * 2 / 5);
         // Nothing new can come without a link.
         while !self.is_empty_and_unlinked() {
             if hopeful.elapsed() >= patience && !deadline.is_zero() {
                 let handing_in = if self.state.lock().outbox.is_some() { HANDING_IN } else { Duration::ZERO };
                 (deadline, end) = (Duration::ZERO, end.min(began.elapsed() + handing_in));
+            }
+            if deadline.is_zero() && self.is_handing_in() {
+                end = notice.min(began.elapsed() + HANDING_IN);
+            }
+            // What is left of the notice is for the output.
+            if collects_until.take_if(|until| began.elapsed() >= *until).is_some() {
+                self.parts_that(|state| matches!(state, PartState::Running | PartState::Paused))
+                    .into_iter()
+                    .for_each(|id| self.abort(id));
             }
             let left = end.saturating_sub(began.elapsed());
             if left.is_zero() {
@@ -44,6 +56,15 @@ impl Node {
             }
             sleep(ASKING_GAP).await;
         }
+    }
+
+    fn is_handing_in(&self) -> bool {
+        let is_linked = self.state.lock().outbox.is_some();
+        is_linked && !self.parts_that(|state| !matches!(state, PartState::Ended(..))).is_empty()
+    }
+
+    fn parts_that(&self, is_meant: impl Fn(&PartState) -> bool) -> Vec<ClusterId> {
+        self.state.lock().parts.iter().filter(|(_, held)| is_meant(&held.state)).map(|(id, _)| *id).collect()
     }
 
     fn is_empty_and_unlinked(&self) -> bool {

@@ -8,10 +8,7 @@ use lockstep_api::{
     ClusterId, Result,
     link::{Command, ToAgent},
 };
-use std::{sync::Arc, time::Duration};
-
-/// An agent that is stopping has 5 s left at its deadline, and must still hand in the output.
-const COLLECTING: Duration = Duration::from_secs(3);
+use std::sync::Arc;
 
 impl Leader {
     /// Fails a cluster whose hosts still work. A caller's cannot run again, so it first collects its members' results.
@@ -19,21 +16,14 @@ impl Leader {
         let can_stop =
             |cluster: &&Cluster| cluster.batch().is_none() && cluster.is_alive() && cluster.moves.gate.is_none();
         let Some(cluster) = farm.clusters.get(&id).filter(can_stop) else { return self.fail(farm, id, loss) };
-        let is_leaving =
-            |name: &String| farm.hosts.get(name).is_some_and(|host| host.record.drain.only_while.is_some());
-        let patience = if cluster.hosts().iter().any(is_leaving) { COLLECTING } else { Duration::MAX };
         let stop = farm.call_host(&cluster.parts[0].host, id, Command::CutOff { reason: loss.reason.clone() }.into());
-        let (leader, gone) = (self.clone(), cluster.gone.clone());
+        let leader = self.clone();
         self.count_unmoved(farm, id);
         farm.clusters.modify(id, |cluster| cluster.loss = Some(loss));
         self.spawn(async move {
-            let ended = async {
-                if stop.await.is_ok() {
-                    gone.cancelled().await;
-                }
-            };
-            let _ = tokio::time::timeout(patience, ended).await;
-            leader.farm().abort_parts(id);
+            if stop.await.is_err() {
+                leader.farm().abort_parts(id);
+            }
         });
     }
 
