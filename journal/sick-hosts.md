@@ -27,7 +27,7 @@ Evidence can still depend on the outcome: a script may call `gdb` only once its 
 The first version left that failure in `retries` alone. Now a pass counts only if it looked for one of the files that the failed attempt lacked, and is `incomplete` otherwise.
 Replaying the first attempt up to its look and going on elsewhere would be exact, but not every run can be replayed, and it was not built.
 
-**What is left.** Python finds modules by listing folders, so a missing module leaves no path to ask for. Files with other contents are not compared.
+**What is left.** Files with other contents are not compared. Python's modules came later, and are described at the end.
 
 ## The probe of speed
 
@@ -72,3 +72,27 @@ The disk's faults and the freeze came after 4 s. The slow hosts only pose as slo
 
 The cost on a healthy farm was not measured against 0ff946fc. By arithmetic a probe takes 0.02% of one core, and up to 5% of one while a host stays a quarter below its best speed.
 A host that is only starved gives right verdicts, is not closed, and still holds up the end of a batch.
+
+## What a tester found
+
+A model that wrote none of this read it and tried it, on a machine under a load of 90 to 160.
+
+**Python's modules.** One host of three without `yaml` failed 24 of 30 sound episodes. A recording has the names in each folder that a run listed, but not the one that Python wanted.
+
+| option | why not, or why |
+|---|---|
+| Close a host whose listing lacks any name that most hosts have | Any unrelated package would close a sound host. Not built. |
+| Read `ModuleNotFoundError` in the output | It goes by the outcome, and a skipped test prints nothing. Not built. |
+| Ask for the modules that any run has imported from any host | Chosen. Agents report an import as it happens, so the same batch then gave 30 passes, after 3 lost attempts. A healthy farm asks nothing more. |
+
+Until some run has imported the module elsewhere, the sick host's verdicts stand, and get a notice only later. A module that is an empty file is never read, and so is not seen.
+Any run that lists the folder is evidence, so a lost failure counts as explained by a pass that lists it too.
+
+**Harmless differences.** A file that a script only tried closed its host for good, and an episode that needed all three hosts then waited without end. Mixed distributions would do the same through the loader's folders.
+Comparing hosts only within a distribution was weighed and not built: the odd distribution is the likeliest to lack a program. So the default stays, and `--may-differ` lets the operator declare the rest.
+
+**Also mended:** a file that a host got only after a run had missed it, stored trunks that a slow host had timed, and an agent that gave large results only 5 s of its notice. Each has a file in `bugs/`.
+
+**What held.** Under that load, sound hosts' speeds stayed between 77,000 and 86,000. With a second host that lacked another file, the farm closed only the first, and the other's verdicts had notices.
+The outside record now has lacking, slow and stalled hosts, with calls that hang under `strace` in place of a frozen file system.
+Not tried: real mixed distributions, and a host that is closed during a restore.

@@ -46,6 +46,9 @@ pub struct Controller {
     objects: Option<Place>,
     #[command(flatten)]
     retention: Retention,
+    /// A file or folder in which hosts may differ. None is closed for lacking it, or anything beneath it
+    #[arg(long, env = "LOCKSTEP_MAY_DIFFER", value_name = "PATH", value_delimiter = ',', value_parser = absolute)]
+    may_differ: Vec<PathBuf>,
     #[command(flatten)]
     choices: Choices,
     /// Print the certificate authority that the token stands for, for clients such as curl, and exit
@@ -100,6 +103,10 @@ pub struct Retention {
     pub time: Duration,
 }
 
+fn absolute(path: &str) -> Result<PathBuf, &'static str> {
+    path.starts_with('/').then(|| path.into()).ok_or("it must start with /")
+}
+
 impl Controller {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         let token = self.token.unwrap_or_default();
@@ -133,6 +140,7 @@ impl Controller {
             token,
             url,
             retention,
+            may_differ: self.may_differ,
             shares_files: false,
             version: &lockstep_agent::VERSION,
             has_own_hosts: false,

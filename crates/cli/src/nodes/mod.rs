@@ -28,7 +28,7 @@ pub enum Node {
     /// Run a whole farm on this machine, in the foreground
     Up(up::Up),
     /// Run one controller of a farm
-    Controller(controller::Controller),
+    Controller(Box<controller::Controller>),
     /// Run one host of a farm
     Agent(agent::Agent),
     /// Copy a farm's queue, files and results, while it runs or not

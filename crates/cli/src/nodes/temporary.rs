@@ -41,6 +41,7 @@ impl LocalFarm {
             token,
             url,
             retention: Duration::MAX,
+            may_differ: Vec::new(),
             shares_files: true,
             version: &lockstep_agent::VERSION,
             has_own_hosts: true,

@@ -133,6 +133,7 @@ impl Up {
                 token: token.clone(),
                 url: url.clone(),
                 retention: self.retention.time,
+                may_differ: Vec::new(),
                 shares_files: false,
                 version: &lockstep_agent::VERSION,
                 has_own_hosts: self.hosts > 0,

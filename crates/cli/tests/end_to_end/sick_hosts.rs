@@ -122,3 +122,99 @@ fn a_host_that_becomes_far_slower_loses_its_attempt_and_opens_again_once_it_has_
     nodes.write("slowness", "1");
     nodes.await_host("a", "state", "up");
 }
+
+#[test]
+fn a_host_is_not_closed_for_a_file_that_may_differ_and_opens_once_that_is_said() {
+    let nodes = Nodes::new(1);
+    let [_a, _b, _c, controller] = farm(&nodes);
+    let probes = CALLS_HELPER.replace("/usr/src/helper;", "/usr/src/helper || true;");
+    nodes.submit("first", &probes, &["--repeat", "6"]);
+    assert_all_passed_elsewhere(&nodes.collect("first", 0));
+    nodes.await_host("a", "closed_because", LACK);
+
+    drop(controller);
+    let _controller = nodes.controller(0, &["--data", "data", "--may-differ", "/etc/none,/usr/src"]);
+    ["a", "b", "c"].iter().for_each(|name| nodes.await_host(name, "state", "up"));
+    nodes.submit("second", &format!("spread = 3\n{probes}count = 3\n"), &[]);
+    let report = nodes.collect("second", 0).remove(0);
+    assert!(report["attempts"] == 1 && report["host_notices"].as_array().is_none_or(Vec::is_empty), "{report}");
+}
+
+/// It runs until `/go` is there.
+fn waits_after(script: &str) -> String {
+    let script = format!("{script} || {{ echo missed; until [ -e /go ]; do sleep 1; done; exit 1; }};");
+    format!("limit = '3000d'\nwarp = 'off'\n{}", CALLS_HELPER.replace("/usr/src/helper; sleep 3", &script))
+}
+
+/// The run on the first host, once it has missed what it needs.
+fn await_miss(nodes: &Nodes) -> String {
+    let has_missed = |id: &String| nodes.lockstep(&["logs", id]).stdout.contains("missed");
+    let ids = || nodes.lockstep(&["status", "--json"]).json_lines().into_iter();
+    eventually("it misses the file", || ids().map(|it| it["id"].as_str().unwrap().to_owned()).find(has_missed))
+}
+
+#[test]
+fn a_run_that_missed_a_program_does_not_count_though_its_host_has_that_by_its_end() {
+    let nodes = Nodes::new(1);
+    let _farm = farm(&nodes);
+    nodes.submit("early", &waits_after("/usr/src/helper"), &[]);
+    let id = await_miss(&nodes);
+    nodes.shell("cp /bin/true a-src/helper");
+    nodes.lockstep(&["exec", &id, "m", "--", "touch", "/go"]);
+    let report = nodes.collect("early", 0).remove(0);
+    assert!(report["retries"][0].as_str().unwrap().contains("lacked /usr/src/helper, which all hosts have now"));
+    assert_eq!(nodes.metric(0, "lockstep_hosts_closed_total"), 0.0);
+}
+
+const IMPORTS: &str = "PYTHONPATH=/usr/src/site-packages python3 -BSc \"import needed\"";
+const NO_MODULE: &str = "lacks /usr/src/site-packages/needed.py, unlike 2 of the 3 hosts";
+
+/// The first host lacks two modules, and no run imports the one.
+fn farm_with_modules(nodes: &Nodes) -> [Running; 4] {
+    let farm = farm(nodes);
+    nodes.shell("mkdir -m 755 a-src/site-packages b-src/site-packages; cd b-src/site-packages; echo pass | tee needed.py > idle.py");
+    nodes.shell("cp -a b-src/site-packages c-src");
+    farm
+}
+
+#[test]
+fn a_host_is_closed_for_a_python_module_only_once_a_run_has_imported_that() {
+    let nodes = Nodes::new(1);
+    let _farm = farm_with_modules(&nodes);
+    let on_all = |script: &str| format!("spread = 3\n{}count = 3\n", CALLS_HELPER.replace("/usr/src/helper", script));
+    nodes.submit("other", &on_all(&IMPORTS.replace("needed", "json")), &[]);
+    assert_eq!(nodes.collect("other", 0)[0]["attempts"], 1);
+
+    nodes.submit("needs", &waits_after(IMPORTS), &[]);
+    let id = await_miss(&nodes);
+    import_elsewhere(&nodes);
+    nodes.lockstep(&["exec", &id, "m", "--", "touch", "/go"]);
+    let reports = nodes.collect("needs", 0);
+    assert_all_passed_elsewhere(&reports);
+    assert!(reports[0]["retries"][0].as_str().unwrap().contains(NO_MODULE), "{reports:?}");
+    let notices = nodes.collect("other", 0)[0]["host_notices"].to_string();
+    assert!(notices.contains(NO_MODULE), "{notices}");
+}
+
+/// Of two hosts, at least one has the module.
+fn import_elsewhere(nodes: &Nodes) {
+    nodes.submit(
+        "elsewhere",
+        &format!("spread = 2\n{}count = 2\n", CALLS_HELPER.replace("/usr/src/helper", &format!("{IMPORTS} || true"))),
+        &[],
+    );
+    nodes.collect("elsewhere", 0);
+}
+
+#[test]
+fn a_run_that_has_moved_is_still_judged_by_the_module_that_it_missed() {
+    let nodes = Nodes::new(1);
+    let _farm = farm_with_modules(&nodes);
+    nodes.submit("moved", &waits_after(IMPORTS), &[]);
+    let id = await_miss(&nodes);
+    nodes.lockstep(&["drain", "a", "--wait"]).ok();
+    import_elsewhere(&nodes);
+    nodes.lockstep(&["exec", &id, "m", "--", "touch", "/go"]);
+    let kept = nodes.collect("moved", 0)[0]["retries"][0].to_string();
+    assert!(kept.contains(&format!("it began on a host that {NO_MODULE}")), "{kept}");
+}

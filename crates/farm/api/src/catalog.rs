@@ -136,6 +136,10 @@ impl Catalog {
         self.0.iter().filter(|trunk| trunk.snapshot != Snapshot::Gone).map(|trunk| trunk.label.id)
     }
 
+    pub fn boots(&self) -> impl Iterator<Item = ClusterId> {
+        self.0.iter().map(|trunk| trunk.label.boot)
+    }
+
     pub fn wants_snapshot(&self, id: ClusterId) -> bool {
         self.snapshots().any(|own| own == id)
     }

@@ -142,6 +142,8 @@ pub struct Load {
     pub has_disk_stalled: bool,
     /// How often a second one of its cores does a fixed piece of work, or zero if that is not known.
     pub speed: u64,
+    /// The Python modules that its guests have imported from its own folders.
+    pub modules: Vec<String>,
     /// How many more processes the machine can spare.
     pub available_processes: u64,
     /// The most processes that a part and all its copies may have together.

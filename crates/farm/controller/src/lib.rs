@@ -50,6 +50,8 @@ pub struct Config {
     pub url: String,
     /// How long results are kept once their batch or cluster has ended.
     pub retention: Duration,
+    /// No host is closed for lacking these, or anything beneath them.
+    pub may_differ: Vec<std::path::PathBuf>,
     /// Episodes may name files that were not uploaded. It suits only a farm that is all on its one caller's machine.
     pub shares_files: bool,
     /// It has started agents on its own machine.

@@ -42,7 +42,7 @@ pub use cause::Cause;
 pub use counts::WarpCounts;
 pub use histogram::Histogram;
 pub use last_words::{Complaint, without_farewells};
-pub use lookups::{Lookup, Lookups};
+pub use lookups::{Lookup, Lookups, holds_modules, module_folder, module_of};
 pub use record::{
     Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record,
     Wakeups,

@@ -5,7 +5,7 @@ use lockstep_device::{
     Look,
     layout::{is_carried, keeps_its_time},
 };
-use lockstep_record::recording::Carried;
+use lockstep_record::{module_of, recording::Carried};
 use lockstep_sandbox::Sandbox;
 use parking_lot::Mutex;
 use rustix::{
@@ -13,7 +13,7 @@ use rustix::{
     io::Errno,
 };
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     ffi::OsStr,
     fs::{File, Metadata},
     io::{self, Read},
@@ -30,6 +30,8 @@ use std::{
 const MAX_CACHED: usize = 200_000;
 /// No cluster stands still for the digest of a larger file.
 const MAX_AWAITED_BYTES: u64 = 32 << 20;
+/// Each heartbeat names them.
+const MAX_MODULES: usize = 200;
 const UNREADABLE: Digest = [0; 16];
 
 pub type Digest = [u8; 16];
@@ -65,6 +67,8 @@ type Cached = Arc<Mutex<Option<Found>>>;
 struct Cache {
     entries: Mutex<HashMap<(PathBuf, u64, u64), Cached>>,
     cleared_at: Mutex<Option<SystemTime>>,
+    modules: Mutex<BTreeSet<String>>,
+    new_module: tokio::sync::Notify,
 }
 
 /// The digests of this host's files, for all its runs.
@@ -101,6 +105,15 @@ impl Digests {
         Ok(Self { sandbox, cache, wanted })
     }
 
+    /// The Python modules of which guests have read any code.
+    pub fn modules(&self) -> Vec<String> {
+        self.cache.modules.lock().iter().cloned().collect()
+    }
+
+    pub async fn await_new_module(&self) {
+        self.cache.new_module.notified().await;
+    }
+
     pub fn view(&self) -> io::Result<BaseView> {
         let tree = Tree(Arc::new(self.sandbox.host_base()?));
         Ok(BaseView { tree, cache: self.cache.clone(), wanted: self.wanted.clone() })
@@ -123,6 +136,12 @@ impl BaseView {
     /// Has a file read in the background, so that a run need not wait for that at its end.
     pub fn prepare(&self, path: &Path) {
         let _ = self.wanted.send((self.tree.clone(), path.to_owned()));
+        if let Some(module) = path.to_str().and_then(module_of) {
+            let mut modules = self.cache.modules.lock();
+            if modules.len() < MAX_MODULES && modules.insert(module) {
+                self.cache.new_module.notify_one();
+            }
+        }
     }
 
     /// Sees to it that any change of a file from now on will show, and says whether that could be done.

@@ -2,9 +2,17 @@
 
 use crate::base::{BaseView, as_path};
 use lockstep_device::{StandIn, ToGuest, layout::MAX_CHUNK_BYTES};
-use lockstep_record::recording::{AccountLine, BaseEntry, Carried, Piece};
+use lockstep_record::{
+    Lookup,
+    recording::{AccountLine, BaseEntry, Carried, Piece},
+};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::Path,
+    sync::Arc,
+};
 
 /// The other files that are carried list accounts.
 const LIBRARY_INDEX: &str = "/etc/ld.so.cache";
@@ -91,6 +99,21 @@ pub fn stand_ins_for<'a>(piece: &'a Piece, base: &BaseView, changed: &mut Vec<&'
         }
     }
     Ok(stand_ins)
+}
+
+/// A folder that guests have listed and the paths in it on this host, with those marked that a stand-in left out.
+pub fn listing(folder: &[u8], stand_ins: &StandIns, base: &BaseView) -> Option<Vec<(Vec<u8>, Lookup)>> {
+    fn names(listing: &[u8]) -> BTreeSet<&[u8]> {
+        listing.split(|byte| *byte == 0).filter_map(|kind_and_name| kind_and_name.get(1..)).collect()
+    }
+    let carried = base.find(as_path(folder)).ok()??.carried?;
+    let Carried::Names(own) = &*carried else { return None };
+    let shown = stand_ins.get(folder).and_then(Option::as_ref).map(|stand_in| names(&stand_in.bytes));
+    let entry = |name: &[u8]| {
+        let is_shown = shown.as_ref().is_none_or(|shown| shown.contains(name));
+        ([folder, b"/", name].concat(), if is_shown { Lookup::Listed } else { Lookup::Unlisted })
+    };
+    Some(names(own).into_iter().map(entry).chain([(folder.to_vec(), Lookup::Listed)]).collect())
 }
 
 /// The messages that put one in place.

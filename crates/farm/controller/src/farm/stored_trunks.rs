@@ -38,6 +38,15 @@ impl Leader {
         self.journal.durable().await.map(|()| answer)
     }
 
+    /// Lets nothing more grow from any of them. That costs only boots.
+    pub(super) fn distrust_stored_trunks(&self) {
+        let catalog = &mut *self.catalog.lock();
+        let boots = HashSet::<_>::from_iter(catalog.boots());
+        let distrust = |boot| catalog.answer(Request::Distrust { boot }, date().as_secs());
+        let changed = Vec::from_iter(boots.into_iter().flat_map(distrust));
+        self.write_trunks(catalog, changed.iter().map(|trunk| trunk.label.id));
+    }
+
     fn write_trunks(&self, catalog: &Catalog, ids: impl Iterator<Item = ClusterId>) {
         let write = |id| match (format!("{FOLDER}{id}"), catalog.get(id)) {
             (key, Some(trunk)) => Write::put(key, trunk),

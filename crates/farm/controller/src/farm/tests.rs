@@ -96,6 +96,7 @@ impl Stores {
             token,
             url,
             retention,
+            may_differ: Vec::new(),
             shares_files: false,
             version: "",
             has_own_hosts: false,

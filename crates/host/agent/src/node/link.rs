@@ -46,6 +46,7 @@ impl Node {
             never = self.stop_copies_while_short() => Ok(never),
             never = self.shed_while_exhausted() => Ok(never),
             never = self.keep_disk_free() => Ok(never),
+            never = self.report_new_modules() => Ok(never),
             never = self.probes.keep_counting() => Ok(never),
             never = self.seen.keep_noting() => Ok(never),
             never = self.share_time() => Ok(never),

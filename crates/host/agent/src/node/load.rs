@@ -149,6 +149,7 @@ impl Node {
             available_disk_bytes: if state.doubts_disk { 0 } else { self.disk.free_bytes() },
             has_disk_stalled: self.probes.has_disk_stalled(),
             speed: self.probes.speed(),
+            modules: self.host.0.digests.modules(),
             available_processes: available_processes(own_processes, processes_of(&state.trunks)),
             group_processes: lockstep_sandbox::MAX_GROUP_PROCESSES,
             parts,
@@ -160,6 +161,14 @@ impl Node {
     pub(super) fn report_trouble(&self) {
         self.state.lock().doubts_disk = true;
         self.report_load();
+    }
+
+    /// A run that misses one on another host may be about to end.
+    pub(super) async fn report_new_modules(&self) -> std::convert::Infallible {
+        loop {
+            self.host.0.digests.await_new_module().await;
+            self.report_load();
+        }
     }
 
     /// Reports the load out of turn, ahead of news that the controller will act on at once.

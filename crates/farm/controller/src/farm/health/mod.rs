@@ -5,12 +5,12 @@ mod survey;
 
 use super::{
     leader::{Leader, date},
-    state::{Cluster, Farm, Health, Host, Loss, Origin, Peer, Recording, recording_key},
+    state::{Cluster, Farm, Flaw, Health, Host, Loss, Origin, Peer, Recording, recording_key},
 };
 use crate::{source::Slot, store::Write};
 use itertools::Itertools;
 use lockstep_api::{Cause, ClusterId, Result};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const FOLDER: &str = "finding/";
@@ -62,6 +62,11 @@ impl Leader {
         self.act_on_findings(farm);
     }
 
+    /// Whether the operator has said that hosts need not have it.
+    fn may_differ(&self, path: &str) -> bool {
+        self.controller.config.may_differ.iter().any(|folder| Path::new(path).starts_with(folder))
+    }
+
     /// Opens the hosts that have been given the files that they lacked.
     async fn look_again(self: &Arc<Self>) {
         let lacks = self.farm().health.lacks();
@@ -73,7 +78,11 @@ impl Leader {
         let farm = &mut *self.farm();
         // An operator may have opened one meanwhile.
         for (host, path) in farm.health.lacks().into_iter().filter(|lack| lacks.contains(lack)) {
-            farm.health.judge_file(&peers(&*farm.hosts), &host, &path, &censuses[&path], date().as_secs());
+            if self.may_differ(&path) {
+                farm.health.reopen(&host);
+            } else {
+                farm.health.judge_file(&peers(&*farm.hosts), &host, &path, &censuses[&path], date().as_secs());
+            }
         }
         self.judge_speeds(farm);
     }
@@ -91,6 +100,10 @@ impl Leader {
                 Some(why) => {
                     tracing::warn!(host = name, why, "host closed");
                     self.controller.metrics.hosts_closed.inc();
+                    // A stored trunk says which files it saw, but not which host timed it.
+                    if findings.last().is_some_and(|finding| finding.flaw == Flaw::Slow) {
+                        self.distrust_stored_trunks();
+                    }
                     self.clear_host(farm, &name, &format!("host {name} {why}"));
                 }
                 None => tracing::info!(host = name, "host opened again"),

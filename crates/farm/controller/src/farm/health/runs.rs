@@ -9,7 +9,7 @@ use crate::farm::{
 };
 use itertools::Itertools;
 use lockstep_api::{Cause, ClusterId, Outcome, Record, Report, link::PartState, word};
-use lockstep_record::Lookups;
+use lockstep_record::{Lookups, module_folder};
 use std::sync::Arc;
 
 /// Of the files that one attempt lacked and most hosts have, its loss keeps this many.
@@ -23,15 +23,18 @@ impl Leader {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         for part in &mut cluster.parts {
             if let Standing::Held(PartState::Ended(record, _)) = &mut part.standing {
-                cluster.lookups.push((part.host.clone(), std::mem::take(&mut record.lookups)));
+                let mut lookups = std::mem::take(&mut record.lookups);
+                lookups.add_modules(&farm.evidence.modules);
+                cluster.lookups.push((part.host.clone(), lookups));
             }
         }
         if cluster.loss.is_some() || is_replay(cluster) || farm.hosts.len() < 2 {
             return then(self, farm, id);
         }
         let (mut known, mut unknown, lately) = (Censuses::new(), Vec::new(), farm.evidence.fresh());
-        for path in cluster.lookups.iter().flat_map(|(_, lookups)| lookups.lacked()) {
+        for path in cluster.lookups.iter().flat_map(|(_, lookups)| lookups.in_question()).unique() {
             match lately.get(path) {
+                _ if self.may_differ(path) => {}
                 Some(census) if census.have.is_empty() => {}
                 Some(census) => _ = known.insert(path.clone(), census.clone()),
                 None => unknown.push(path.clone()),
@@ -58,12 +61,19 @@ impl Leader {
         let (mut rulings, mut lacks) = (Vec::new(), Vec::new());
         for (host, lookups) in cluster.lookups.iter().filter(|_| !elsewhere.is_empty()) {
             let peers = peers(&*farm.hosts);
-            for (path, census) in lookups.absent.iter().filter_map(|path| elsewhere.get_key_value(path)) {
+            let with_census = |path| elsewhere.get_key_value(path);
+            let modules = lookups.unimported.iter().filter_map(with_census).filter(|(_, it)| it.lack.contains(host));
+            for (path, census) in lookups.absent.iter().filter_map(with_census).chain(modules.clone()) {
                 rulings.push((host, farm.health.judge_file(&peers, host, path, census, date().as_secs())));
             }
-            for (path, census) in lookups.lacked().filter_map(|path| elsewhere.get_key_value(path)) {
+            for (path, census) in lookups.lacked().filter_map(with_census) {
                 let is_hidden = !follows_earlier_run && lookups.hidden.contains(path);
                 lacks.extend(Health::why_needed(&peers, path, census).map(|why| (path.clone(), why, is_hidden)));
+            }
+            // What the run itself looked for is the module's folder.
+            for (path, census) in modules {
+                let folder = module_folder(path).unwrap_or(path);
+                lacks.extend(Health::why_needed(&peers, path, census).map(|why| (folder.to_owned(), why, false)));
             }
         }
         let hosts = || cluster.parts.iter().map(|part| &part.host);

@@ -185,6 +185,7 @@ impl<'a> Hosts<'a> {
         let Some(host) = farm.hosts.get_mut(name) else { return };
         let parts = std::mem::take(&mut load.parts);
         farm.warmth.hear(name, std::mem::take(&mut load.trunks));
+        farm.evidence.modules.extend(std::mem::take(&mut load.modules));
         host.load = load;
         let draining = farm.hosts[name].record.draining || farm.hosts[name].flaw.is_some();
         if let Ok(link) = farm.link(name) {

@@ -2,7 +2,7 @@
 
 use super::health::{Census, Ruling};
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 use tokio::time::Instant;
@@ -21,6 +21,8 @@ pub struct Evidence {
     /// The hosts that others are much faster than.
     pub slow: BTreeMap<String, Ruling>,
     pub heard_hosts: usize,
+    /// The Python modules that guests have imported from any host.
+    pub modules: BTreeSet<String>,
 }
 
 impl Evidence {

@@ -7,6 +7,7 @@
 mod tests;
 
 use lockstep_api::Report;
+use lockstep_record::module_folder;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,6 +66,7 @@ impl Poll {
     fn describe(self, flaw: &Flaw) -> String {
         let Self { hosts, better, .. } = self;
         match flaw {
+            Flaw::Lacks(path) if better == hosts => format!("lacked {}, which all hosts have now", shortened(path)),
             Flaw::Lacks(path) => format!("lacks {}, unlike {better} of the {hosts} hosts", shortened(path)),
             Flaw::Slow => format!("has under a third of the speed of {better} of the {hosts} hosts"),
         }
@@ -93,7 +95,9 @@ impl Finding {
     /// Whether it may have swayed a verdict that the host gave before it.
     fn bears_on(&self, host: &str, report: &Report) -> bool {
         let Some(ended_at_s) = report.ended_at_s.filter(|ended_at_s| *ended_at_s <= self.at_s) else { return false };
-        match self.flaw {
+        match &self.flaw {
+            // Nobody asked for it until a run had imported it.
+            Flaw::Lacks(path) if module_folder(path).is_some() => true,
             // Otherwise as many hosts were asked for all that the run lacked.
             Flaw::Lacks(_) => report.compared_hosts < self.hosts || !report.host_notices.is_empty(),
             Flaw::Slow => {

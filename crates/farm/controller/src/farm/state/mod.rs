@@ -40,7 +40,7 @@ pub use cluster::{Cluster, Life, Origin, Part, Standing, unknown_cluster};
 pub use evidence::Censuses;
 pub use farm::Farm;
 pub use fitness::Fitness;
-pub use health::{Census, Health, Peer, Ruling};
+pub use health::{Census, Flaw, Health, Peer, Ruling};
 pub use host::{HOST_FOLDER, Host, HostRecord, host_key};
 pub use job::{Open, Pending, recording_folder, recording_key};
 pub use kept::{digest_of, kept_folder, kept_key, note_kept};

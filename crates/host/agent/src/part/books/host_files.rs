@@ -6,16 +6,16 @@ use crate::{
     base::{BaseView, as_path},
     replay::check_none_changed,
     snapshot::unfit,
-    stand_ins::{StandIns, stand_ins_for},
+    stand_ins::{StandIns, listing, stand_ins_for},
 };
 use lockstep_device::{Look, NEVER, layout::is_carried};
 use lockstep_record::{
-    Lookup, Lookups,
+    Lookup, Lookups, holds_modules,
     recording::{Barred, BaseEntry, Piece},
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, io, sync::Arc, time::SystemTime};
+use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::SystemTime};
 
 pub struct HostFiles {
     pub base: BaseView,
@@ -163,11 +163,21 @@ impl HostFiles {
     }
 
     pub fn lookups(&self) -> Lookups {
-        Lookups::new(self.seen.iter().map(|(path, seen)| match seen.first {
-            Some((None, _)) if self.stand_ins.contains_key(path) => (&path[..], Lookup::Hidden),
+        let has_come = |path: &Path, seen: &Seen| {
+            matches!(self.base.look(path), Ok(Some(_))) && self.base.has_changed(path, false, seen.since)
+        };
+        let own = self.seen.iter().map(|(path, seen)| match seen.first {
+            Some((None, _)) if self.stand_ins.contains_key(path) || has_come(as_path(path), seen) => {
+                (&path[..], Lookup::Hidden)
+            }
             Some((None, _)) => (&path[..], Lookup::Absent),
             _ => (&path[..], Lookup::Found),
-        }))
+        });
+        let folders =
+            self.seen.iter().filter(|(path, seen)| seen.is_used && str::from_utf8(path).is_ok_and(holds_modules));
+        let modules =
+            Vec::from_iter(folders.filter_map(|(path, _)| listing(path, &self.stand_ins, &self.base)).flatten());
+        Lookups::new(own.chain(modules.iter().map(|(path, lookup)| (&path[..], *lookup))))
     }
 
     /// Puts them in a recording, and says what keeps that from being followed.

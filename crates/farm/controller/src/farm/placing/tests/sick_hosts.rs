@@ -234,3 +234,23 @@ async fn a_cancel_a_limit_and_a_deadline_hold_on_a_host_that_ends_nothing() {
         placing(&Stores::new(), work).await;
     }
 }
+
+#[tokio::test]
+async fn nothing_more_grows_from_stored_trunks_once_a_host_is_found_to_be_slow() {
+    use lockstep_api::catalog::{Label, Request};
+    let (id, cost) = (ClusterId(1), Duration::ZERO);
+    let label = Label { id, key: [0; 32], at_ns: 1, past: None, boot: id, epoch_ns: 0, memory_bytes: 1, cost };
+    let serves = async |leader: &Arc<Leader>| {
+        !leader.ask_catalog(Request::Claim { boot: id, branches: 1 }).await.unwrap().is_empty()
+    };
+    let (stores, work) = (Stores::new(), async |leader: &Arc<Leader>| {
+        let agents = join_all(leader, 3, Sickness::None);
+        leader.ask_catalog(Request::Offer { label, age: Duration::ZERO }).await.unwrap();
+        leader.ask_catalog(Request::Finish { id, bytes: 1, left: 50 }).await.unwrap();
+        assert!(serves(leader).await);
+        agents[0].report_health(SPEED / 5, false);
+        leader.judge_speeds(&mut leader.farm());
+        serves(leader).await
+    });
+    assert!(!placing(&stores, work).await && !placing(&stores, serves).await);
+}
