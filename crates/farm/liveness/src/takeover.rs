@@ -6,8 +6,8 @@
 use lockstep_api::link::SILENCE;
 use std::{collections::BTreeMap, time::Duration};
 
-/// An agent that has no link asks each controller again well within this.
-const MEMORY: Duration = Duration::from_secs(5);
+/// An agent that has no link asks each controller again within this. A leader that is cut off keeps its reach for as long.
+const MEMORY: Duration = Duration::from_secs(4);
 /// For this long, a probe that has failed shows that the leader is out of reach.
 const PROBE_LIFE: Duration = Duration::from_secs(2);
 
@@ -63,12 +63,34 @@ impl Rival {
     pub fn step(&self, now: Duration, term: u64, reach: Option<usize>, petitioners: usize) -> Step {
         let Some(reach) = reach else { return Step::Follow };
         let is_cut_off = self.unanswered.is_some_and(|(its, then)| its == term && now < then + PROBE_LIFE);
-        match (is_cut_off, petitioners > reach) {
-            (true, true) => Step::TakeOver,
-            (false, true) => Step::Probe,
-            // Agents take a second longer to notice than the leader does, and the probe can use that time.
-            (false, false) if reach == 0 => Step::Probe,
-            (_, false) => Step::Follow,
+        match is_cut_off {
+            true if petitioners > reach => Step::TakeOver,
+            // A tie may be about to break, and the probe can use that time.
+            false if petitioners >= reach => Step::Probe,
+            _ => Step::Follow,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_that_is_cut_off_before_its_agents_have_joined_is_replaced_as_soon_as_any_other() {
+        let (mut asked, mut rival, mut now) = (Petitioners::default(), Rival::default(), Duration::ZERO);
+        (0..4).for_each(|agent| asked.note(now, agent));
+        loop {
+            match rival.step(now, 1, asked.reach(now, now, 0, |_| false), 4) {
+                Step::Follow => now += Duration::from_millis(200),
+                Step::Probe => {
+                    now += Duration::from_secs(1);
+                    rival.note_no_answer(now, 1);
+                }
+                Step::TakeOver => break,
+            }
+        }
+        // Any other is probed once its hosts have been silent.
+        assert_eq!(now, SILENCE + Duration::from_secs(1));
     }
 }
