@@ -167,3 +167,41 @@ fn commands_say_that_they_wait_for_a_silent_host_and_go_on_once_it_is_back() {
         assert!(command.0.wait().unwrap().success(), "{args:?}: {}", nodes.read(args[0]));
     }
 }
+
+#[test]
+fn so_do_a_fault_and_a_command_that_come_before_the_silence_shows_and_each_happens_once() {
+    let nodes = Nodes::new(1);
+    let (_controller, agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    let id = &nodes.start(&napper("e", 9999.0, 0));
+    let year = || nodes.lockstep(&["exec", id, "m", "--", "date", "+%Y"]).ok().parse::<u32>().unwrap();
+    let first_year = year();
+    agent.signal(Signal::STOP);
+    let commands =
+        [&["fault", id, "clock", "m", "ahead=366d"][..], &["exec", id, "m", "--", "sh", "-c", "echo x >> /x"]];
+    let mut running = commands.map(|args| spawn(nodes.command(args)));
+    nodes.await_host("a", "state", "lost");
+    agent.signal(Signal::CONT);
+    assert!(running.iter_mut().all(|command| command.0.wait().unwrap().success()));
+    assert_eq!((year(), nodes.lockstep(&["exec", id, "m", "cat", "/x"]).ok()), (first_year + 1, "x".to_owned()));
+}
+
+#[test]
+fn a_followed_log_outlasts_a_silent_host() {
+    let nodes = Nodes::new(1);
+    let (_controller, agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    let script = "echo begun; until test -e /go; do sleep 0.1; done; echo ended";
+    let id = &nodes
+        .start(&format!("warp = 'off'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', '{script}']"));
+    let [lines, errors] = ["lines", "errors"].map(|name| File::create(nodes.path(name)).unwrap());
+    let mut follow = hasty(&nodes, &["logs", id, "m", "--follow"]);
+    let mut follow = crate::support::Running(follow.stdout(lines).stderr(errors).spawn().unwrap());
+    eventually("it follows", || nodes.read("lines").contains("begun").then_some(()));
+    agent.signal(Signal::STOP);
+    eventually("it says why", || nodes.read("errors").contains("the farm does not hear host a").then_some(()));
+    thread::sleep(4 * PATIENCE);
+    agent.signal(Signal::CONT);
+    // The member's end may cut the command short.
+    nodes.lockstep(&["exec", id, "m", "touch", "/go"]);
+    assert!(follow.0.wait().unwrap().success(), "{}", nodes.read("errors"));
+    assert_eq!(nodes.read("lines"), "begun\nended\n");
+}

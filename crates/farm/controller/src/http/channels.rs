@@ -106,6 +106,7 @@ async fn exec_command(
     upgrade: WebSocketUpgrade,
 ) -> Reply<Response> {
     Steering::of(&leader).check_enterable(id)?;
+    leader.hear_from_hosts_of(id).await?;
     let Command { arg: command, exit_first } = command;
     let agent = open_in_member(&leader, id, &path.member, |member| Target::Exec { member, command }).await?;
     Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, Kind::Command { exit_first })))

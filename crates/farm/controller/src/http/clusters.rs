@@ -234,6 +234,7 @@ async fn apply_fault(
     Id(id): Id,
     Json(request): Json<FaultRequest>,
 ) -> Reply<Json<Reading>> {
+    leader.hear_from_hosts_of(id).await?;
     Ok(Json(Steering::of(&leader).fault(id, &request.action).await?))
 }
 

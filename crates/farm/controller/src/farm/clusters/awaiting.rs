@@ -6,7 +6,8 @@ use crate::farm::{
     leader::Leader,
     state::{Farm, Host, Part, STATUS_RETRY_GAP},
 };
-use lockstep_api::{ClusterId, Error, ErrorKind, Result};
+use futures_util::{FutureExt, future::join_all};
+use lockstep_api::{ClusterId, Error, ErrorKind, Result, link::Request};
 use lockstep_episode::units::format_duration;
 
 impl Farm {
@@ -48,6 +49,15 @@ impl Leader {
     }
 
     /// Comes before a request that must not happen twice, since nobody could say whether a silent host has had it.
+    /// Silence takes seconds to show, so each host is first asked a question that costs nothing.
+    pub async fn hear_from_hosts_of(&self, id: ClusterId) -> Result<()> {
+        let parts = self.farm().clusters.get(&id).filter(|it| it.waits_for_hosts()).map_or(0, |it| it.parts.len());
+        let answers = join_all((0..parts).map(|part| self.call(id, part, Request::LookFor(Vec::new()))));
+        self.while_within_reach(id, answers.map(Ok)).await?;
+        self.await_hosts_of(id).await
+    }
+
+    /// Returns once none of a cluster's hosts is silent, and fails if one is lost.
     pub(in crate::farm) async fn await_hosts_of(&self, id: ClusterId) -> Result<()> {
         while self.farm().awaited_host(id, |host| !host.is_heard()).is_some() {
             self.farm().check_within_reach(id)?;
