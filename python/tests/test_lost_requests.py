@@ -89,3 +89,47 @@ def test_a_cluster_waits_for_a_silent_host_for_its_patience(
         finally:
             os.kill(host.pid, signal.SIGCONT)
         assert waiting.result().outcome == "pass"
+
+
+def test_a_call_that_always_fails_under_a_leader_is_given_up_unless_it_waits_for_its_cluster(
+    farm: Farm, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setattr(connection, "LONGEST_FAILURE_S", 0)
+    cluster, http = farm.start(tmp_path / "e.toml", until=1), farm._connection._http
+    send, cuts = http.send, iter(range(3))
+
+    def through_proxy(request: httpx.Request, *, stream: bool = False, **_: object) -> httpx.Response:
+        path = request.url.path
+        if path.endswith("/hosts") or (path.endswith("/resume") and next(cuts, None) is not None):
+            return httpx.Response(502, text="bad gateway")
+        return send(request, stream=stream)
+
+    monkeypatch.setattr(http, "send", through_proxy)
+    pytest.raises(LockstepError, farm.hosts).match("keeps failing, though a leader answers: .* bad gateway")
+    assert cluster.advance(4).clock_ns == 5 * 10**9
+
+
+INTERRUPTED_TEST = """
+import os, signal, pytest
+
+@pytest.mark.episode("e.toml", until=1)
+def test_interrupted(cluster, lockstep_farm):
+    with cluster.fork():
+        os.kill(lockstep_farm.hosts()[0].pid, signal.SIGSTOP)
+        pytest.fail("out of time")
+"""
+
+
+def test_a_test_that_is_interrupted_does_not_wait_for_a_silent_host(
+    farm: Farm, monkeypatch: pytest.MonkeyPatch, pytester: pytest.Pytester
+) -> None:
+    monkeypatch.setenv("LOCKSTEP_SERVER", farm.server)
+    monkeypatch.setenv("LOCKSTEP_TOKEN", farm.token)
+    pytester.makefile(".toml", e=EPISODE)
+    pytester.makepyfile(INTERRUPTED_TEST)
+    (host,) = farm.hosts()
+    try:
+        pytester.runpytest_subprocess(timeout=120).assert_outcomes(failed=1)
+    finally:
+        os.kill(host.pid, signal.SIGCONT)
+    assert not farm.clusters()

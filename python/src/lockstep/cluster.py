@@ -67,9 +67,10 @@ class Cluster:
         self._block_pid = os.getpid()
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         if self._block_pid in (None, os.getpid()):
-            self._remove()
+            # What is no `Exception` interrupts the test, as Ctrl-C and a time limit do.
+            self._remove(awaits_host=isinstance(error, Exception | None))
 
     def _call(self, method: str, path: str = "", body: object = None, unless: threading.Event | None = None) -> Any:
         with self._unless_ended():
@@ -127,8 +128,13 @@ class Cluster:
         self.may_fail()
         self._remove()
 
-    def _remove(self) -> None:
-        self._connection.watches.keep_record(self.id, self._record)
+    def _remove(self, *, awaits_host: bool = True) -> None:
+        def read(*, is_last: bool) -> Any:
+            if not awaits_host:
+                self._connection.glance(self._path)
+            return self._record(is_last=is_last)
+
+        self._connection.watches.keep_record(self.id, read)
         try:
             self._call("DELETE")
         except LockstepError as error:

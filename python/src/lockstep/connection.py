@@ -42,6 +42,8 @@ CLAIM = "Lockstep-Claim"
 REPEATABLE = ("/pause", "/resume", "/holds")
 # Such a request is given up only after this long in which no leader has answered.
 FAILOVER_PATIENCE_S = 60.0
+# One that is no wait for a cluster is also given up once it has failed for this long, with a leader all the while.
+LONGEST_FAILURE_S = 600.0
 # A shorter wait is no news, since a change of leader takes some seconds.
 NOTABLE_WAIT_S = 10.0
 # How the answer begins while a cluster waits for a lost host. What must not happen twice has then not happened.
@@ -198,7 +200,7 @@ class Connection:
         if path.endswith("/resume") or (method == "DELETE" and "/holds/" in path):
             return self._numbered(method, path, body, unless)
         if method != "POST" or path.endswith(REPEATABLE):
-            return self._patiently(lambda: self._call(method, path, body, unless))
+            return self._patiently(lambda: self._call(method, path, body, unless), is_wait=path.endswith("/wait"))
         if path.endswith("/faults") and not self.outlasts_farm:
             self.call("GET", path.rpartition("/")[0])
         return self._patiently(lambda: self._call(method, path, body, unless), is_repeatable=False)
@@ -210,10 +212,13 @@ class Connection:
     def _numbered(self, method: str, path: str, body: object, unless: threading.Event | None) -> Any:
         """Its tries are numbered, so that the cluster obeys only one of them."""
         order, tries = secrets.randbits(64), itertools.count()
-        return self._patiently(lambda: self._call(method, path, body, unless, f"{order}.{next(tries)}"))
+        return self._patiently(
+            lambda: self._call(method, path, body, unless, f"{order}.{next(tries)}"), is_wait=method == "POST"
+        )
 
-    def _patiently(self, attempt: Callable[[], T], *, is_repeatable: bool = True) -> T:
-        began, said = None, set()
+    def _patiently(self, attempt: Callable[[], T], *, is_repeatable: bool = True, is_wait: bool = False) -> T:
+        """A wait for a cluster may be cut any number of times, as by a proxy's time limit."""
+        began, said, host_awaited_at = None, set(), 0.0
         while True:
             try:
                 return attempt()
@@ -231,6 +236,10 @@ class Connection:
                 if not is_led or self._closed.wait(PING_GAP_S if awaits_host else RETRY_GAP_S):
                     self._has_answered = False
                     raise
+                host_awaited_at = time.monotonic() if awaits_host else host_awaited_at
+                failing_since = max(began, host_awaited_at, self._controllers.unled_at)
+                if not is_wait and time.monotonic() - failing_since >= LONGEST_FAILURE_S:
+                    raise LockstepError(f"the request keeps failing, though a leader answers: {error}") from error
 
     def _call(self, method: str, path: str, body: object, unless: threading.Event | None, as_try: str = "") -> Any:
         def ask(moment: dict[str, str]) -> Any:

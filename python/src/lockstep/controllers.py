@@ -52,6 +52,8 @@ class Controllers:
         self._http = http
         self._chosen, self._trusted_until = urls[0], 0.0
         self._led_at = self._pinged_at = 0.0
+        self.unled_at = 0.0
+        """When pings last found no leader."""
 
     def doubt(self) -> None:
         self._trusted_until = 0.0
@@ -74,6 +76,7 @@ class Controllers:
             if is_led:
                 self._led_at = time.monotonic()
                 return True
+            self.unled_at = time.monotonic()
         return is_recent()
 
     def _is_led(self, url: str) -> bool:

@@ -200,6 +200,8 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boots: _Boots, _lockstep_w
     with _lockstep_boots.fork(prefix) as fork:
         request.node.stash[_CLUSTER] = fork
         yield fork
+        if request.node.stash[_HAS_FAILED]:
+            fork._remove(awaits_host=False)
 
 
 def _judge_all(item: pytest.Item) -> None:
@@ -278,6 +280,7 @@ def pytest_runtest_makereport(
     if report.failed and report.when == "call" and _CLUSTER in item.stash:
         last: collections.deque[object] = collections.deque(maxlen=LINES_SHOWN)
         with contextlib.suppress(LockstepError):
-            last.extend(item.stash[_CLUSTER].logs())
+            if item.stash[_CLUSTER]._status_within_reach():
+                last.extend(item.stash[_CLUSTER].logs())
         report.sections.append(("Last lines of the cluster", "\n".join(map(str, last))))
     return report

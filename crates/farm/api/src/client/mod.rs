@@ -353,6 +353,12 @@ impl Client {
         self.patiently(|| async { json(self.send(&request).await?).await }).await
     }
 
+    /// The same, for one that waits for a cluster.
+    async fn await_answer<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
+        let request = numbered(request);
+        self.keep_waiting(|| async { json(self.send(&request).await?).await }).await
+    }
+
     /// Gives up on a farm that is stalled as a whole, though its machines keep the connection open.
     async fn promptly<T>(&self, answer: impl Future<Output = Result<T>>) -> Result<T> {
         let failures = self.failures.load(Ordering::Relaxed);

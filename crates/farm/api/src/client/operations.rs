@@ -104,14 +104,13 @@ impl Client {
             let (has_settled, mut cluster): (_, Cluster) = self.make_clusters(&["clusters"], request).await?;
             if let Some(until_ns) = request.until_ns.filter(|_| !has_settled) {
                 let path = ["clusters", &cluster.id.to_string(), "pause"];
-                cluster = match self
-                    .ask_at_length(|| self.request(Method::GET, &path).query(&[("until_ns", until_ns)]))
-                    .await
-                {
-                    // Nobody has asked after it for too long.
-                    Err(error) if error.kind == ErrorKind::NotFound => continue,
-                    settled => settled?,
-                };
+                cluster =
+                    match self.await_answer(|| self.request(Method::GET, &path).query(&[("until_ns", until_ns)])).await
+                    {
+                        // Nobody has asked after it for too long.
+                        Err(error) if error.kind == ErrorKind::NotFound => continue,
+                        settled => settled?,
+                    };
             }
             if self.claim(std::slice::from_ref(&cluster)).await? {
                 return Ok(cluster);
@@ -157,13 +156,13 @@ impl Client {
 
     /// Returns when the cluster has a report.
     pub async fn wait(&self, id: ClusterId) -> Result<Cluster> {
-        self.ask_at_length(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await
+        self.await_answer(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await
     }
 
     /// Fails unless the member exists, and may then wait for its cluster's end. It needs only the right `exec`.
     pub async fn check_ports(&self, id: ClusterId, member: &str, until_end: bool) -> Result<()> {
         let path = ["clusters", &id.to_string(), "members", member, "ports"];
-        self.ask_at_length(|| self.request(Method::GET, &path).query(&[("until_end", until_end)])).await
+        self.await_answer(|| self.request(Method::GET, &path).query(&[("until_end", until_end)])).await
     }
 
     pub async fn remove(&self, id: ClusterId) -> Result<()> {
@@ -196,7 +195,7 @@ impl Client {
         // The cluster obeys only one of the tries.
         let order = || tries.count(async { json(self.order_again(&request, &named_none).await?).await });
         let had_ended = before.as_ref().is_some_and(|before| before.report.is_some());
-        match self.patiently(order).await {
+        match self.keep_waiting(order).await {
             // An earlier try may have run it to its end.
             Err(error) if tries.are_several() && !had_ended && error.kind == ErrorKind::Conflict => {
                 Some(self.status(id).await?).filter(|cluster| cluster.report.is_some()).ok_or(error)
