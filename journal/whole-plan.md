@@ -50,6 +50,7 @@ The tester was a model that wrote none of this.
 
 These held:
 
+- True fixes got `fixed`: the tutorial (23 of 30 runs failed before, and none after), etcd's hunt (10 of 30), and the leases example from a collected batch (6 of 6) and from a search (4 of 6).
 - A failure during set-up, from a sweep and from a search: `fixed` for a fix, and `still_fails` for no change and for a bug that moved to the restart.
 - A file with 3,000 branches. All ran, in 66 s on four crowded cores with a debug build.
 - A search and two retries that 0ff946fc had accepted, across an upgrade of the farm, and the same `retry --batch` again after it. The retries ended with `no_verdict`, as the changelog says.
