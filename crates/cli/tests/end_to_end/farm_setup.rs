@@ -111,6 +111,33 @@ fn a_root_with_dockers_capabilities_runs_an_episode_that_reads_its_private_files
     assert_eq!(scratch.stdout("episode", "m"), "private");
 }
 
+/// Only the host's root has another user for its guests.
+#[test]
+fn the_guests_of_a_root_without_sys_admin_read_their_own_private_files_and_none_of_roots() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let scratch = Scratch::new();
+    let script = "stat -c %a /own /own/key; cat /own/key /usr/src/public; ! cat /usr/src/secret";
+    let member =
+        format!("name = 'm'\ncommand = ['sh', '-ec', '{script}']\nfiles = {{ '/own' = 'own' }}\nverdict = true");
+    scratch.write("episode.toml", format!("[[member]]\n{member}")).write("own/key", "own\n");
+    scratch.shell("chmod 700 own; chmod 600 own/key; head -c 2M /dev/zero > own/large-enough-to-be-cached");
+    let run = |dropped: &str| {
+        let lend =
+            "mount -t tmpfs none /usr/src; echo public > /usr/src/public; umask 77; echo secret > /usr/src/secret";
+        let run = format!("{lend}; setpriv --bounding-set {dropped} \"{BINARY}\" run episode.toml");
+        scratch.shell(&format!("env -u LOCKSTEP_SERVER unshare -m sh -ec '{run}' 2>&1 && echo 0 || echo $?"))
+    };
+    for dropped in ["-sys_nice", "-sys_admin,-sys_nice,-sys_ptrace,-dac_read_search,-sys_resource", "-sys_nice"] {
+        let printed = run(dropped);
+        assert!(printed.ends_with("\n0\n"), "{dropped}: {printed}");
+        assert_eq!(scratch.stdout("episode", "m"), "700\n600\nown\npublic\n", "{dropped}");
+    }
+    let printed = run("-sys_admin,-setuid");
+    assert!(printed.contains("as with Docker's --user") && printed.ends_with("\n3\n"), "{printed}");
+}
+
 #[test]
 fn doctor_names_a_folder_that_is_mounted_noexec() {
     let run = format!("mount -t tmpfs -o noexec none tmp && TMPDIR=$PWD/tmp \"{BINARY}\" doctor");

@@ -306,8 +306,8 @@ impl Tree {
     }
 
     fn read_as_guest(&self, path: &Path, metadata: &Metadata) -> io::Result<Contents> {
-        // The guests of a privileged agent run as nobody.
-        if lockstep_sandbox::is_privileged() && metadata.mode() & Mode::ROTH.bits() == 0 {
+        // The guests of an agent that is root run as nobody.
+        if lockstep_sandbox::is_root() && metadata.mode() & Mode::ROTH.bits() == 0 {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         let (mut hasher, mut carried, mut is_stamped) = (blake3::Hasher::new(), None, true);

@@ -7,8 +7,10 @@ use lockstep_device::layout::{MAX_MODE_RECORD_BYTES, MODE_ATTRIBUTE};
 use rustix::{
     fs::{CWD, Mode, XattrFlags, chmod, lgetxattr, lsetxattr, mkfifoat},
     io::Errno,
+    process::geteuid,
+    thread::{CapabilitySet, capabilities},
 };
-use std::{io, os::unix::fs::MetadataExt, path::Path};
+use std::{io, os::unix::fs::MetadataExt, path::Path, sync::LazyLock};
 
 const STICKY: u32 = Mode::SVTX.bits();
 const NO_ATTRIBUTES: &str = "its mode and owners cannot be kept on a file system without extended attributes: \
@@ -17,6 +19,21 @@ const NO_ATTRIBUTES: &str = "its mode and owners cannot be kept on a file system
 /// A user's id and a group's.
 pub type Owners = [u32; 2];
 pub const ROOT: Owners = [0, 0];
+
+/// Whether every user of the host may read them, so that only the folders above keep them private.
+///
+/// Root's guests are another user, and without `CAP_SYS_ADMIN`, as in a container, no mount can show them its files as theirs.
+pub fn are_open_to_all() -> bool {
+    static ARE_OPEN: LazyLock<bool> = LazyLock::new(|| {
+        geteuid().is_root() && !capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_ADMIN))
+    });
+    *ARE_OPEN
+}
+
+/// The end of the name of a cached tree, since guests that need an open one cannot read another.
+pub fn cache_suffix() -> &'static str {
+    if are_open_to_all() { "-open" } else { "" }
+}
 
 /// Gives a file or folder the mode that guests will see, with root as its owner.
 pub fn set(path: &Path, mode: u32) -> io::Result<()> {
@@ -29,7 +46,8 @@ pub fn set_owned(path: &Path, mode: u32, owners: Owners, capabilities: &[u8]) ->
     if found.is_symlink() {
         return Ok(());
     }
-    let mut on_host = mode & 0o1777 | if found.is_dir() { 0o700 } else { 0o400 };
+    let (owners_bits, others_bits) = if found.is_dir() { (0o700, 0o005) } else { (0o400, 0o004) };
+    let mut on_host = mode & 0o1777 | owners_bits | if are_open_to_all() { others_bits } else { 0 };
     let is_plain = owners == ROOT && capabilities.is_empty();
     // A mode that is sticky anyway is recorded too, or an earlier record would count for it.
     if on_host != mode || mode & STICKY != 0 || !is_plain {

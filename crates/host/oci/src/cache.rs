@@ -55,7 +55,8 @@ pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Settings)> {
     let stat = file.metadata()?;
     // Reproducible builds give every archive the same time of modification, but nobody can set the time of change.
     let identity = (stat.dev(), stat.ino(), stat.len(), stat.ctime(), stat.ctime_nsec());
-    let entry = cache.join(format!("v7-{:.32x}", Sha256::digest(format!("{identity:?}"))));
+    let entry =
+        cache.join(format!("v7-{:.32x}{}", Sha256::digest(format!("{identity:?}")), lockstep_modes::cache_suffix()));
     DirBuilder::new().recursive(true).mode(0o700).create(&entry)?;
     let lock = File::open(&entry)?;
     lock.lock()?;

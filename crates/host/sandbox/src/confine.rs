@@ -3,42 +3,65 @@
 use crate::{Doing, raw};
 use nix::sys::signal::SigSet;
 use rustix::{
-    process::{self, Gid, Pid, Resource, Rlimit, Uid},
-    thread::{self, CapabilitySet, CapabilitySets, CpuSet, UnshareFlags},
+    process::{self, Gid, Pid, Resource, Rlimit, Signal, Uid, WaitOptions},
+    thread::{self, CapabilitySet, CapabilitySets, CpuSet, LinkNameSpaceType, UnshareFlags},
 };
 use std::{
-    fs, io,
-    os::fd::{BorrowedFd, RawFd},
+    fs::{self, File},
+    io,
+    os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd},
+    path::Path,
     sync::LazyLock,
 };
 
 /// The most host processes in a cluster and all its forks together, on one host.
 pub const MAX_GROUP_PROCESSES: u64 = 8192;
-/// The user and group of guests whose agent [is privileged](is_privileged). Root is exempt from the process limit, and owns secrets.
+/// The user and group of guests whose agent [is root](is_root). Root is exempt from the process limit, and owns secrets.
 pub const NOBODY: u32 = 65_534;
 /// A guest's descriptors stay below this. The kernel is executed from this very number, so no guest can exec again.
 pub const DESCRIPTOR_LIMIT: RawFd = 256;
 /// No guest starts under a lower limit on open files: its nine descriptors and its kernel are first moved above that number.
 pub const LEAST_OPEN_FILES: u64 = DESCRIPTOR_LIMIT as u64 + 1 + 9 + 1;
+const NO_OTHER_USER: &str = "making guests user 65534, for which root needs CAP_SETUID, CAP_SETGID and CAP_SETFCAP \
+    (or run Lockstep as another user, as with Docker's --user)";
 
-/// Whether the agent can make namespaces by its own right, and have guests be another user. The root of a container has
-/// no such capabilities, or no other user to become, and then goes the way of an ordinary user.
-pub fn is_privileged() -> bool {
-    const NEEDED: CapabilitySet = CapabilitySet::SYS_ADMIN.union(CapabilitySet::SETUID).union(CapabilitySet::SETGID);
-    static IS_PRIVILEGED: LazyLock<bool> = LazyLock::new(|| {
+/// Whether guests run as [`NOBODY`]. The root of a container that maps one ordinary user is that user, and has no other to become.
+pub fn is_root() -> bool {
+    static IS_ROOT: LazyLock<bool> = LazyLock::new(|| {
         let map = fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
         let is_one_user = matches!(map.split_whitespace().collect::<Vec<_>>()[..], [_, outside, "1"] if outside != "0");
-        let is_capable = thread::capabilities(None).is_ok_and(|sets| sets.effective.contains(NEEDED));
-        process::geteuid().is_root() && is_capable && !is_one_user
+        process::geteuid().is_root() && !is_one_user
     });
-    *IS_PRIVILEGED
+    *IS_ROOT
+}
+
+/// A new user namespace with this map of users and of groups. Only a process can make one, so a child holds it until it has been opened.
+pub fn user_namespace(map: &str) -> io::Result<OwnedFd> {
+    let (until_closed, open_end) = rustix::pipe::pipe()?;
+    let Some(child) = raw::fork(UnshareFlags::NEWUSER).doing("making a user namespace")? else {
+        drop(open_end);
+        let _ = rustix::io::read(until_closed, &mut [0]);
+        raw::exit(0)
+    };
+    let folder = Path::new("/proc").join(child.as_raw_pid().to_string());
+    for name in ["uid_map", "gid_map"] {
+        fs::write(folder.join(name), map).doing(NO_OTHER_USER)?;
+    }
+    let namespace = File::open(folder.join("ns/user"))?;
+    process::kill_process(child, Signal::KILL)?;
+    process::waitpid(Some(child), WaitOptions::empty())?;
+    Ok(namespace.into())
 }
 
 /// Enters a mount namespace and an empty network namespace.
 pub fn warden(as_root: bool) -> io::Result<()> {
     // When the host runs out of memory, it should take a guest and not the agent.
     fs::write("/proc/self/oom_score_adj", "1000").doing("raising the out-of-memory score")?;
-    if !as_root {
+    if as_root && lockstep_modes::are_open_to_all() {
+        // The root of a container may mount only in a user namespace of its own.
+        let namespace = user_namespace(&format!("0 0 1\n{NOBODY} {NOBODY} 1"))?;
+        thread::move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::User))?;
+    } else if !as_root {
         let (user, group) = (process::geteuid().as_raw(), process::getegid().as_raw());
         raw::unshare(UnshareFlags::NEWUSER).doing("making a user namespace")?;
         fs::write("/proc/self/setgroups", "deny").doing("setting up a user namespace")?;

@@ -24,7 +24,7 @@ mod usage;
 mod warden;
 mod wire;
 
-pub use confine::{LEAST_OPEN_FILES, MAX_GROUP_PROCESSES, is_privileged};
+pub use confine::{LEAST_OPEN_FILES, MAX_GROUP_PROCESSES, is_root};
 pub use death::{Death, Demise};
 pub use handles::{Launch, Sandbox, SandboxGroup};
 pub use member::Member;

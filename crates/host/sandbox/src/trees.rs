@@ -3,16 +3,19 @@
 //! Each is a detached mount, so `..` at its top stays there. An absolute path or symlink leads
 //! to the process's root, which is an empty tree of the same kind.
 
-use crate::{Doing, confine::NOBODY, raw, wire::Tree};
+use crate::{
+    Doing,
+    confine::{NOBODY, user_namespace},
+    raw,
+    wire::Tree,
+};
 use rustix::{
     fs::CWD,
     mount::{self, MountFlags, MountPropagationFlags, OpenTreeFlags, UnmountFlags},
-    process::{self, Signal, WaitOptions},
-    thread::UnshareFlags,
+    process,
 };
 use std::{
-    fs::{self, File},
-    io,
+    fs, io,
     os::{
         fd::{AsFd, AsRawFd, OwnedFd},
         unix::fs::{MetadataExt, symlink},
@@ -38,7 +41,7 @@ pub struct Trees {
     pub empty: OwnedFd,
     /// With what it was made of.
     host_base: Option<(Vec<Borrowed>, OwnedFd)>,
-    /// For an agent that is root: a user namespace through which its files belong to the guests' user.
+    /// For an agent that is root and has `CAP_SYS_ADMIN`: a user namespace through which its files belong to the guests' user.
     owners: Option<OwnedFd>,
 }
 
@@ -73,13 +76,13 @@ impl HostBase {
 
 impl Trees {
     /// The caller must be in a mount namespace of its own.
-    pub fn new(as_root: bool) -> io::Result<Self> {
+    pub fn new(maps_owners: bool) -> io::Result<Self> {
         mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
         mount::mount("lockstep", WORKSHOP, "tmpfs", MountFlags::empty(), c"mode=755")?;
         process::umask(0o022.into());
         let empty = Path::new(WORKSHOP).join("empty");
         fs::create_dir(&empty)?;
-        let owners = as_root.then(root_as_nobody).transpose().doing("mapping root's files to the guests' user")?;
+        let owners = maps_owners.then(|| user_namespace(&format!("0 {NOBODY} 1"))).transpose()?;
         let mut trees = Self { empty: detach(&empty)?, host_base: None, owners };
         trees.host_base()?;
         Ok(trees)
@@ -175,22 +178,4 @@ fn detach(folder: &Path) -> io::Result<OwnedFd> {
     let harmless = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV;
     raw::set_mount_flags(tree.as_fd(), harmless, None)?;
     Ok(tree)
-}
-
-/// Only a process can make a user namespace, so a child holds one until it has been opened.
-fn root_as_nobody() -> io::Result<OwnedFd> {
-    let (until_closed, open_end) = rustix::pipe::pipe()?;
-    let Some(child) = raw::fork(UnshareFlags::NEWUSER)? else {
-        drop(open_end);
-        let _ = rustix::io::read(until_closed, &mut [0]);
-        raw::exit(0)
-    };
-    let folder = Path::new("/proc").join(child.as_raw_pid().to_string());
-    for map in ["uid_map", "gid_map"] {
-        fs::write(folder.join(map), format!("0 {NOBODY} 1"))?;
-    }
-    let namespace = File::open(folder.join("ns/user"))?;
-    process::kill_process(child, Signal::KILL)?;
-    process::waitpid(Some(child), WaitOptions::empty())?;
-    Ok(namespace.into())
 }

@@ -18,9 +18,10 @@ use std::{
 /// Serves the agent, whose socket is standard input, until it goes away.
 pub fn run() -> io::Result<()> {
     let agent = rustix::stdio::stdin();
-    let as_root = confine::is_privileged();
+    let as_root = confine::is_root();
+    let maps_owners = as_root && !lockstep_modes::are_open_to_all();
     let _ = rustix::thread::set_name(c"lockstep-warden");
-    let mut trees = confine::warden(as_root).and_then(|()| Trees::new(as_root).doing("mounting the base system"));
+    let mut trees = confine::warden(as_root).and_then(|()| Trees::new(maps_owners).doing("mounting the base system"));
     let filter = filter::allowlist().map_err(io::Error::other)?;
     raw::reap_automatically(true);
     loop {

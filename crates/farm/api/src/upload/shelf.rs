@@ -146,7 +146,8 @@ impl Shelf {
     /// Unpacks an archive that is here beside itself, once however many processes ask, and gives that folder.
     pub fn unpacked(&self, archive: &Archive) -> io::Result<(PathBuf, Seal)> {
         let (_, boot) = self.0.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        let (folder, whole) = (archive.path.with_file_name(UNPACKED), archive.path.with_file_name("whole"));
+        let [folder, whole] = [UNPACKED, "whole"]
+            .map(|name| archive.path.with_file_name(name.to_owned() + lockstep_modes::cache_suffix()));
         let turn = File::options().create(true).append(true).open(&whole)?;
         turn.lock()?;
         let is_intact = |_: &Seal| fs::read_to_string(&whole).is_ok_and(|it| census(&folder).ok() == Some(it));

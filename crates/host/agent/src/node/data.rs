@@ -1,7 +1,7 @@
 //! The agent's data folder. It may be any folder, so nothing in it is deleted unless it is marked as the agent's.
 
 use rustix::{
-    fs::{FallocateFlags, StatVfsMountFlags, fallocate, statvfs},
+    fs::{FallocateFlags, Mode, StatVfsMountFlags, chmod, fallocate, statvfs},
     io::Errno,
 };
 use std::{
@@ -57,6 +57,9 @@ impl DataFolder {
         }
         let marker = work.join(MARKER);
         File::create(&marker)?.sync_all()?;
+        if lockstep_modes::are_open_to_all() {
+            chmod(&work, Mode::RWXU)?;
+        }
         // The warp log reserves its room with this. A disk that is only full may get better.
         if let Err(Errno::OPNOTSUPP | Errno::NOSYS) = fallocate(&lock, FallocateFlags::KEEP_SIZE, 0, 1) {
             return Err(refusal("its file system has no `fallocate`"));
