@@ -23,7 +23,12 @@ impl Scratch {
 
     /// Runs the last run's episode again, as if 0ff946fc had spelled it out.
     fn run_in_format_4(&self) -> &Self {
-        let episode: lockstep_episode::Episode = serde_json::from_str(&self.read("out/e/episode.json")).unwrap();
+        let mut episode: lockstep_episode::Episode = serde_json::from_str(&self.read("out/e/episode.json")).unwrap();
+        for mount in episode.members.iter_mut().flat_map(|it| &mut it.service).flat_map(|it| &mut it.mounts) {
+            // It had only the path as it was written.
+            mount.linked_subpath =
+                std::mem::take(&mut mount.links).pop().and_then(|it| Some(it.split_once('/')?.1.into()));
+        }
         let text = lockstep_episode::Episode { upgraded_from: Some(4), ..episode }.to_toml();
         self.shell("rm -rf old; mv out/e old");
         let said = self.write("old/stored.toml", text).lockstep(&["run", "old/stored.toml", "--hosts", "2"]).stderr;
@@ -41,8 +46,10 @@ fn a_server_that_exits_at_once_passes_no_duration_and_a_job_needs_the_flag() {
     let scratch = Scratch::new();
     let job = service("while sleep 1; do :; done & sleep 5.5", json!({}));
     scratch.compose(json!({"services": {"web": service("httpd --help", json!({})), "job": job}}));
-    scratch.gives("duration = '5m'", "incomplete", "`--verdict SERVICE`").run_in_format_4().has_ended("pass", "");
-    scratch.gives("", "incomplete", "`--verdict SERVICE`").run_in_format_4().has_ended("pass", "");
+    for keys in ["duration = '5m'", ""] {
+        let flag = "`--verdict SERVICE`";
+        scratch.gives(keys, "incomplete", flag).run_in_format_4().has_ended("incomplete", flag);
+    }
     scratch.with_images(&["run", "c.yaml", "--verdict", "job"]).exits(0);
     let said = scratch.lockstep(&["check", "c.yaml", "--verdict", "jobs"]).exits(2).stderr;
     assert!(said.contains("there is no service `jobs`") && said.contains("`job`"), "{said}");
@@ -60,23 +67,23 @@ fn the_flag_and_the_key_of_a_verdict_give_the_same_episode() {
 }
 
 #[test]
-fn each_fault_needs_the_key_for_a_shared_volume_and_a_stored_episode_owes_what_it_did() {
+fn each_fault_needs_the_key_for_a_shared_volume_and_so_does_a_stored_episode() {
     let script = "cat /conf; echo 1 > /own; sync; sleep 4; echo up >> /logs/db; echo 3 > /proc/sys/vm/drop_caches
                   cat /own || :; tail -c 2 /conf; sleep 1d";
     let db = service(script, json!({"volumes": ["./d/conf:/conf:ro", "./d/logs:/logs"]}));
     let scratch = Scratch::new();
     scratch.write("d/conf", "settings\n").write("d/logs/db", "");
     scratch.compose(json!({"services": {"db": db, "tests": service("sleep 9", json!({"volumes": ["./d:/d"]}))}}));
-    for (fault, needed, other, in_format_4) in [
-        ("at = '2s', disk = {member = 'db', read = '1ms'}", "/conf", "/logs", "pass"),
-        ("at = '6s', wipe = 'db'", "/logs", "/conf", "pass"),
-        ("at = '6s', restart = 'db'", "/logs", "/conf", "incomplete"),
+    for (fault, needed, other) in [
+        ("at = '2s', disk = {member = 'db', read = '1ms'}", "/conf", "/logs"),
+        ("at = '6s', wipe = 'db'", "/logs", "/conf"),
+        ("at = '6s', restart = 'db'", "/logs", "/conf"),
     ] {
         let keys =
             |spared| format!("service.tests.verdict = true\nservice.db.spared = ['{spared}']\nfault = [{{{fault}}}]");
         scratch.gives(&keys(needed), "pass", "");
-        scratch.gives(&keys(other), "incomplete", &format!("list {needed} in `service.db.spared`"));
-        scratch.run_in_format_4().has_ended(in_format_4, "");
+        let advice = format!("list {needed} in `service.db.spared`");
+        scratch.gives(&keys(other), "incomplete", &advice).run_in_format_4().has_ended("incomplete", &advice);
     }
 }
 

@@ -521,7 +521,8 @@ fn a_wipe_is_owed_once_its_member_has_changed_a_shared_volume_that_is_not_spared
 
 #[track_caller]
 fn is_wiped_only_if_spared(scratch: &Scratch) {
-    let words = "what was written to a shared volume: let only this service mount that, list /v in `service.db.spared`";
+    let words =
+        "what was written to a shared volume: let only this service mount that, or list /v in `service.db.spared`";
     scratch.ends(&after_5s("wipe = 'db'"), "incomplete", words).ends(&(after_5s("wipe = 'db'") + SPARED), "pass", "");
 }
 
