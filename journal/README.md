@@ -219,6 +219,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The seeds of tests](seeds-of-tests.md)
 - [Second readings of changed tests](second-readings.md)
 - [Second readings of the tests of restores and of `up`](second-readings-of-restores.md)
+- [Second readings of the changed tests of Compose](second-readings-of-compose.md)
 - [Second readings of three older changes](second-readings-of-three-older-changes.md)
 - [Second readings of the tests of silent hosts and of commands' waits](second-readings-of-patience.md)
 - [Second readings of the tests of signals, crash loops and pytest](second-readings-of-verdicts.md)

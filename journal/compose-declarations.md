@@ -40,7 +40,7 @@ the old target may be the broken one, and the run would then fail falsely first.
   that makes the same link anew pays for that with an `incomplete`.
 - **A wrong first version** took any new name on the way for a change, so the filling of a shared volume set it off. Our new test had no case that left the link alone in a
   shared volume, and passed. An older test caught it.
-- **Stored episodes** have only the path as it was written. Its first link is watched, and a link that this leads to is not.
+- **Stored episodes** have only the path as it was written. So all the links of its volume are watched.
 
 ## Mount points
 
@@ -53,5 +53,21 @@ At the start the volume is mounted anew, with real places.
 
 ## Stored episodes
 
-Format 4 keeps its passes by waivers: it owes no `wipe` for a shared volume, no `disk` for a read-only one, and no check once services without ports have exited with 0.
-These are wider than the guesses were, so a stored episode that 0ff946fc would have called `incomplete` may pass when it is run again. To be exact would mean keeping the guesses.
+At first (cb97e6c0) format 4 kept its passes by waivers: it owed no `wipe` for a shared volume, no `disk` for a read-only one, and no check once services without ports had exited with 0.
+These were wider than the guesses, so [an `incomplete` could become a pass](bugs/stored-episode-passes-where-it-was-incomplete.md). To be exact would mean keeping the guesses.
+So stored episodes get the new rules, and a pass can become an `incomplete`.
+
+## What a tester found
+
+The tester was a model that wrote none of this. Three faults are mended: the waivers above, [advice that sweeps and searches lost](bugs/sweep-does-not-name-spared.md), and
+[guests that were root](bugs/guests-of-a-containers-root-were-root.md). The manual now says how to judge a job that needs its `restart`, and that a run waits for no job that is not named.
+
+These held:
+
+- Redis on a named volume, with a shared folder of logs, a read-only configuration, a migration and one-shot tests, under `run`, two sweeps and three searches.
+- One volume with spared and other mounts: a hard link across them, a rename into the other, an unlinked file, a bind mount, and one folder mounted twice. An overlay with its upper folder there was refused.
+- A link that is turned just before its job exits, on one host and two; one that is replaced by a rename or by an equal link; a start by `restart`; and a target that is swapped or becomes a link, which the start follows.
+- `results`, a fork and a snapshot of a service that waits with mounts inside a shared volume.
+
+A privileged service that unmounts its own mount beneath a spared one makes that folder spared too. That follows the rule of the innermost mount, and we left it.
+`O_TMPFILE` across such mounts was not tried. The changes for pinned images and for archives of two platforms were read, and their tests run, but no more.

@@ -67,7 +67,7 @@ pub struct Service {
     pub post_start: Vec<Hook>,
     /// No such fault is drawn for it.
     pub spared: BTreeSet<FaultClass>,
-    /// Only format 4 set it, for a service that published or exposed a port.
+    /// Format 4 set it for a service that published or exposed a port. It has no effect.
     pub has_ports: bool,
 }
 
@@ -140,6 +140,7 @@ pub struct Mount {
     /// The file or folder of the volume that is mounted, if that is not all of it.
     pub subpath: String,
     /// The links that were followed to find it and that lie in volumes, each as `VOLUME/SUBPATH`. None may change before a start.
+    /// `VOLUME/` stands for all that are in it.
     pub links: Vec<String>,
     /// Format 4's way to `subpath` through links. An upgrade moves it to `links`.
     pub linked_subpath: Option<String>,

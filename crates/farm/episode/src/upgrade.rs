@@ -129,11 +129,13 @@ impl Episode {
         }
     }
 
-    /// Version 4 had the path of a mount as it was written, which begins with its first link.
+    /// Version 4 had the path of a mount as it was written, which begins with its first link. Where that leads is not known.
     fn upgrade_from_version_4(&mut self) {
         for mount in self.members.iter_mut().flat_map(|member| &mut member.service).flat_map(|it| &mut it.mounts) {
             let way = mount.volume.as_ref().zip(mount.linked_subpath.take());
-            mount.links.extend(way.map(|(volume, way)| format!("{volume}/{way}")));
+            mount
+                .links
+                .extend(way.into_iter().flat_map(|(volume, way)| [format!("{volume}/{way}"), format!("{volume}/")]));
         }
     }
 

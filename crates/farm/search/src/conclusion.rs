@@ -33,7 +33,8 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
         _ if status.branches == 0 => unsure(&"no branch ended in time; give it longer with --for"),
         _ if status.branches == status.branches_without_faults && !status.coverage.faults.is_empty() => unsure(
             &"every branch ended before its first fault, or its faults did nothing; lower `fork_at` or the sweep's `gap`, \
-                 or check its `processes`",
+                 or check its `processes`. A Compose project's faults wait for `setup_complete`, unless an episode file \
+                 gives it a time as `fork_at`",
         ),
         _ => status.drawn_faults.flaw().or(status.untested.clone()).map_or(Passed.into(), |flaw| unsure(&flaw)),
     }

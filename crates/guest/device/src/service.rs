@@ -18,6 +18,7 @@ pub struct Service {
     /// The user and group of its `files` at or under each path. Outer ones come first.
     pub owners: Vec<(String, [u32; 2])>,
     /// The links of its volumes through which some service's mounts were found, as paths in a [`Mount::folder`].
+    /// One that ends with `/` stands for all that are in that folder.
     pub followed_links: Vec<String>,
     pub read_only: bool,
     /// Further lines for its `/etc/resolv.conf`.

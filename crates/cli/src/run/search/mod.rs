@@ -20,8 +20,9 @@ use crate::{
     print::Printer,
 };
 use futures_util::TryFutureExt;
+use itertools::Itertools;
 use lockstep_api::{Goal, Outcome, Record, RetrySettings, SearchSettings, Submission, word};
-use lockstep_episode::{Episode, units};
+use lockstep_episode::{Episode, Mount, units};
 use lockstep_record::signs;
 use std::{
     num::NonZeroU64,
@@ -171,6 +172,21 @@ fn failed_run(path: &Path) -> Result<(ResultFolder, Record)> {
     }
 }
 
+/// A search shows no branch's reason for missing a fault, and this one may hold for every power loss that it draws.
+fn name_shared_mounts(episode: &Episode, printer: Printer) {
+    for member in episode.members.iter().unique_by(|member| &member.table) {
+        let is_shared = |mount: &&Mount| mount.volume.as_ref().is_some_and(|it| !episode.sharers(it).is_empty());
+        let owed = member.mounts().iter().filter(|mount| !mount.spared).filter(is_shared);
+        let (name, paths) = (&member.table, owed.map(|mount| &mount.path).join(" and "));
+        if !paths.is_empty() {
+            printer.notice(format_args!(
+                "{name} shares {paths}, where power losses, wipes and disk faults do not act, so branches may miss them. \
+                 List mounts of logs or configuration in `service.{name}.spared` of an episode file"
+            ));
+        }
+    }
+}
+
 impl Shared {
     async fn run(
         &self,
@@ -201,6 +217,9 @@ impl Shared {
             interrupt.or(client.upload_replay(folder.path(), &mut episodes[0]).err_into()).await?;
         }
         super::toolchain::compare_with_shell(&episodes, printer);
+        if matches!(search.goal, Goal::All | Goal::First) {
+            episodes.iter().for_each(|episode| name_shared_mounts(episode, printer));
+        }
         let own = findings::FILES.map(|name| destination.out.join(name));
         let uploader = super::written::left_out_by(client, own.iter().chain([&destination.out]).map(PathBuf::as_path));
         printer.left_out(&interrupt.or(uploader.upload(&mut episodes).err_into()).await?);

@@ -205,3 +205,44 @@ fn nothing_that_was_made_for_a_waiting_service_outlasts_its_start() {
     let said = ["init", "worker", "etc", "run"].map(|name| farm.lockstep(&["logs", &id, name]).ok());
     assert_eq!(said, ["", "sound", "sound", "sound"]);
 }
+
+#[test]
+fn a_stored_episode_gets_no_pass_from_a_link_that_its_first_link_leads_to() {
+    let scratch = Scratch::new();
+    scratch.write("d/r1/c", "good").write("d/r2/c", "broken").shell("ln -s r1 d/latest; ln -s latest d/now");
+    for (change, outcome, words) in
+        [("ln -sfn r2 latest", "incomplete", "a link may have changed when app started"), ("rm r2/c", "pass", "")]
+    {
+        let deploy = service(&format!("cd /d; {change}"), json!({"volumes": ["./d:/d"]}));
+        let app = service("grep good /app/c", after("deploy", &["./d/now:/app"]));
+        scratch.compose(json!({"services": {"deploy": deploy, "app": app}}));
+        scratch.gives("service.app.verdict = true", outcome, "");
+        scratch.run_in_format_4().has_ended(outcome, words);
+    }
+}
+
+#[test]
+fn sweeps_and_searches_name_the_key_for_a_shared_log() {
+    let scratch = Scratch::new();
+    let [db, tests] =
+        ["echo up >> /logs/db; sleep 1d", "sleep 9"].map(|it| service(it, json!({"volumes": ["v:/logs"]})));
+    scratch.compose(json!({"services": {"db": db, "tests": tests}, "volumes": {"v": null}}));
+    let sweep = "sweep = [{count = 1, faults = 1, actions = ['restart'], members = ['db'], gap = ['1s', '2s']}]";
+    for (key, is_named) in [("", true), ("service.db.spared = ['/logs']", false)] {
+        let keys =
+            format!("compose = 'c.yaml'\nseed = 1\nfork_at = '0s'\nservice.tests.verdict = true\n{key}\n{sweep}");
+        let run = scratch.write("e.toml", keys).with_images(&["run", "e.toml"]).exits(is_named.into());
+        assert_eq!(run.stdout.contains("list /logs in `service.db.spared`"), is_named, "{}", run.stdout);
+        let said = scratch.with_images(&["search", "e.toml", "--for", "1s"]).stderr;
+        assert_eq!(said.contains("db shares /logs") && said.contains("`service.db.spared`"), is_named, "{said}");
+    }
+}
+
+#[test]
+fn a_service_that_waits_for_a_job_gives_the_verdict_after_its_restarts() {
+    let job = service("[ -e /tried ] || { touch /tried; exit 1; }", json!({"restart": "on-failure"}));
+    let scratch = Scratch::new();
+    scratch.compose(json!({"services": {"job": job, "done": service("true", after("job", &[]))}}));
+    scratch.gives("service.job.verdict = true", "fail", "job exited with 1");
+    scratch.gives("service.done.verdict = true", "pass", "");
+}

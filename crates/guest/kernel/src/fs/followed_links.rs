@@ -18,19 +18,25 @@ pub(super) fn power_on() {
 /// A name is about to be pointed elsewhere, or at nothing. One that is new, as in a volume that is being filled, replaces no link.
 #[inline]
 pub fn note_name(last: &Last) {
-    if !UNCHANGED.borrow().is_empty() && machine::is_on() && matches!(last.folder.child(&last.name), Ok(Some(_))) {
-        tell_of_changes(last);
+    if !UNCHANGED.borrow().is_empty()
+        && machine::is_on()
+        && let Ok(Some(old)) = last.folder.child(&last.name)
+    {
+        tell_of_changes(last, old.inode().regular().is_none());
     }
 }
 
 #[cold]
-fn tell_of_changes(last: &Last) {
+fn tell_of_changes(last: &Last, may_have_link: bool) {
     let (boot, number) = (machine::boot(), vfs::shared::number_of(last.folder.inode()));
     // A volume of the member's own has its whole path on the disk.
     let shared = boot.service.mounts.iter().find(|it| it.shared.is_some_and(|it| Some(it.volume) == number));
     let top = shared.and_then(|mount| mount.folder.as_deref()).unwrap_or_default();
     let above = last.folder.dentry.ancestry().filter_map(|entry| Some(entry.place()?.1));
     let path = [top.as_bytes(), &vfs::join([last.name.clone()].into_iter().chain(above).collect())].concat();
-    let is_hit = |link: &String| matches!(link.as_bytes().strip_prefix(&path[..]), Some([] | [b'/', ..]));
+    let is_hit = |link: &String| match link.ends_with('/') {
+        true => may_have_link && path.starts_with(link.as_bytes()),
+        false => matches!(link.as_bytes().strip_prefix(&path[..]), Some([] | [b'/', ..])),
+    };
     UNCHANGED.borrow_mut().extract_if(.., is_hit).for_each(|link| machine::tell(News::LinkChanged(link)));
 }

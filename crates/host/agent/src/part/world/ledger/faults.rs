@@ -85,10 +85,12 @@ impl Entry {
     }
 
     fn spare(&mut self, what: &str, advice: &str) {
-        self.miss.get_or_insert_with(|| format!("does not act on {what} a shared volume: {advice}"));
+        self.miss.get_or_insert_with(|| format!("does not act on {what} {SHARED}{advice}"));
     }
 }
 
+/// The advice that follows this holds for drawn faults too.
+const SHARED: &str = "a shared volume: ";
 const UNSHARE: &str = "let only this service mount that";
 
 const NO_PROCESS: &str = "no such process was running";
@@ -203,7 +205,7 @@ impl World {
         let spec = self.spec(slot);
         let owed = spec.mounts().iter().filter(|mount| !mount.spared && self.services.shares(mount));
         let paths = Vec::from_iter(owed.map(|mount| mount.path.as_str())).join(" or ");
-        format!("{UNSHARE}, list {paths} in `service.{}.spared` if the fault need not act there", spec.table)
+        format!("{UNSHARE}, or list {paths} in `service.{}.spared` if the fault need not act there", spec.table)
     }
 
     /// A member's kernel says what the fault that is being carried out has found.
@@ -217,8 +219,6 @@ impl World {
                 self.note_find(slot);
             }
             (Err(_), Action::Kill { .. } | Action::Restart { .. }) => entry.spare("what was not flushed to", &advice),
-            // Earlier formats owed it only if the member seemed to find that again.
-            (Err(_), Action::Wipe(_)) if self.plan.episode.predates(5) => {}
             (Err(_), Action::Wipe(_)) => entry.spare("what was written to", &advice),
             (Err(_), Action::Corrupt(_)) if !entry.is_untouched() => {
                 if of_format.is_none() {
@@ -408,6 +408,7 @@ impl World {
     fn reason(&self, Entry { fault, .. }: &Entry, lack: &str) -> String {
         let (line, at) = (fault.action.to_line(&self.plan.names), format_duration(fault.at_ns));
         match lack.rsplit_once(": ").filter(|_| fault.drawn || fault.optional) {
+            Some(_) if lack.contains(SHARED) => format!("the fault `{line}` at {at} {lack}"),
             Some((what, _advice)) => format!("the fault `{line}` at {at} {what}"),
             None => format!("the fault `{line}` at {at} {lack}, or give the fault `optional = true`"),
         }

@@ -17,10 +17,7 @@ pub use faults::{Effect, Ledger};
 pub use needs::Need;
 pub use unfinished::UnfinishedFaults;
 
-use super::{
-    Ending, Member, World,
-    life::{Author, Command, Life},
-};
+use super::{Ending, Member, World};
 use lockstep_record::{
     AssertionKind, Cause, Outcome,
     pending::{Claim, Evidence},
@@ -87,8 +84,8 @@ impl World {
     /// A run owes an assertion unless it has a verdict member, a test command, or a `duration` of the user's that it has lasted for.
     pub(super) fn debt_of_a_check(&self) -> Option<Claim> {
         let (episode, is_early) = (&self.plan.episode, self.services.has_ended_early);
-        let has_lasted = !episode.default_duration && (!is_early || episode.predates(5));
-        if episode.members.iter().any(|it| it.verdict) || self.has_tests() || has_lasted || self.has_done_old_jobs() {
+        let has_lasted = !episode.default_duration && (!is_early || self.waiver_of_format().is_some());
+        if episode.members.iter().any(|it| it.verdict) || self.has_tests() || has_lasted {
             return None;
         }
         let checks = "name each service whose exit is the test with `--verdict SERVICE` (or `verdict = true`), \
@@ -104,15 +101,6 @@ impl World {
             ),
         };
         Some(Claim { unless: Some(Evidence::Assertion), ..debt(Cause::Unchecked, why) })
-    }
-
-    /// Format 4 took the successes of services with no ports for a check.
-    fn has_done_old_jobs(&self) -> bool {
-        let is_done = |(member, life): (&lockstep_episode::Member, &Life)| {
-            life.command() == Command::Exited { code: 0, by: Author::Itself }
-                && !member.service.as_ref().is_some_and(|service| service.has_ports)
-        };
-        self.plan.episode.predates(5) && self.plan.episode.members.iter().zip(&self.lives).all(is_done)
     }
 
     /// What this part has seen that meets a debt of any.

@@ -60,8 +60,7 @@ impl World {
                     options,
                     read_only,
                     copies_image,
-                    // Format 4 took what was read there again for cached.
-                    is_spared: spared || read_only && episode.predates(5),
+                    is_spared: spared,
                 }
             };
         let mut mounts = Vec::from_iter(service.mounts.iter().cloned().map(mount));

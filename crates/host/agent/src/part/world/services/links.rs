@@ -31,10 +31,13 @@ impl World {
         let spec = &self.plan.episode.members[usize::from(member)];
         let mut links = spec.mounts().iter().flat_map(|mount| mount.links.iter().map(|link| (link, &mount.path)));
         if let Some((link, path)) = links.find(|(link, _)| self.services.changed_links.contains(&in_guest(link))) {
+            let what = match link.split_once('/') {
+                Some((_, "")) | None => "a link may have changed".to_owned(),
+                Some((_volume, subpath)) => format!("the link {subpath} had changed"),
+            };
             let why = format!(
-                "the link {} had changed when {} started, and its mount at {path} has what that led to at first: \
+                "{what} when {} started, and its mount at {path} has what that led to at first: \
                 in `volumes`, mount the folder that has the link, or a path without one",
-                link.split_once('/').map_or(&link[..], |(_volume, subpath)| subpath),
                 spec.name
             );
             self.findings.cut_off.get_or_insert((Cause::Unchecked, why));
