@@ -59,7 +59,7 @@ So stored episodes get the new rules, and a pass can become an `incomplete`.
 
 ## What a tester found
 
-The tester was a model that wrote none of this. Three faults are mended: the waivers above, [advice that sweeps and searches lost](bugs/sweep-does-not-name-spared.md), and
+The tester was a model that wrote none of this. Four faults are mended: the waivers above, [mounts that a copy missed](bugs/copy-misses-a-waiting-services-mounts.md), [advice that sweeps and searches lost](bugs/sweep-does-not-name-spared.md), and
 [guests that were root](bugs/guests-of-a-containers-root-were-root.md). The manual now says how to judge a job that needs its `restart`, and that a run waits for no job that is not named.
 
 These held:
@@ -67,7 +67,7 @@ These held:
 - Redis on a named volume, with a shared folder of logs, a read-only configuration, a migration and one-shot tests, under `run`, two sweeps and three searches.
 - One volume with spared and other mounts: a hard link across them, a rename into the other, an unlinked file, a bind mount, and one folder mounted twice. An overlay with its upper folder there was refused.
 - A link that is turned just before its job exits, on one host and two; one that is replaced by a rename or by an equal link; a start by `restart`; and a target that is swapped or becomes a link, which the start follows.
-- `results`, a fork and a snapshot of a service that waits with mounts inside a shared volume.
+- A fork and a snapshot of a service that waits with mounts inside a shared volume.
 
 A privileged service that unmounts its own mount beneath a spared one makes that folder spared too. That follows the rule of the innermost mount, and we left it.
 `O_TMPFILE` across such mounts was not tried. The changes for pinned images and for archives of two platforms were read, and their tests run, but no more.

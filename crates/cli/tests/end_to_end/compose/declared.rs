@@ -246,3 +246,13 @@ fn a_service_that_waits_for_a_job_gives_the_verdict_after_its_restarts() {
     scratch.gives("service.job.verdict = true", "fail", "job exited with 1");
     scratch.gives("service.done.verdict = true", "pass", "");
 }
+
+#[test]
+fn a_waiting_services_results_have_its_own_mounts_in_a_shared_volume() {
+    let scratch = Scratch::new();
+    let app = service("true", after("init", &["v:/v", "./conf:/v/deep/conf"]));
+    let init = service("sleep 1; false", json!({"volumes": ["v:/v"]}));
+    scratch.write("conf", "own").compose(json!({"services": {"init": init, "app": app}, "volumes": {"v": null}}));
+    scratch.gives("service.app = { verdict = true, results = ['/v'] }", "fail", "init exited with 1");
+    assert_eq!(scratch.read("out/e/results/app/v/deep/conf"), "own");
+}

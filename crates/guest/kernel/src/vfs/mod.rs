@@ -125,7 +125,7 @@ pub fn entries_under(path: &[u8], most: usize) -> Result<Vec<(Vec<u8>, Path)>> {
         } else if inode.is_directory() {
             for entry in found.dentry.own_inode().list()?.iter().rev() {
                 let path = [&path[..], b"/", &entry.name].concat();
-                pending.extend(found.child(&entry.name)?.map(|child| (path, child.topmost())));
+                pending.extend(found.shown_child(&entry.name)?.map(|child| (path, child)));
             }
         }
         entries.push((path, found));

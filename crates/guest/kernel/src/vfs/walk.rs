@@ -143,10 +143,7 @@ impl Walk {
             b"." => Some(folder.clone()),
             b".." if self.limits & RESOLVE_BENEATH != 0 && folder.is(&self.root) => return Err(Errno::EXDEV),
             b".." => Some(folder.parent(&self.root).unwrap_or_else(|| folder.clone()).topmost()),
-            _ if let Some(place) = super::shared::places::find(folder.inode(), name) => {
-                Some(folder.with(place).topmost())
-            }
-            _ => folder.child(name)?.map(Path::topmost),
+            _ => folder.shown_child(name)?,
         };
         match found {
             Some(found) if self.limits & RESOLVE_NO_XDEV != 0 && !Rc::ptr_eq(&found.mount, &folder.mount) => {

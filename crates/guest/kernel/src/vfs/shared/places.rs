@@ -36,6 +36,15 @@ pub fn find(folder: &Inode, name: &[u8]) -> Option<Rc<Dentry>> {
     entries.into_iter().find(|entry| entry.has_name(|own| own == name))
 }
 
+impl Path {
+    /// What a name in this folder leads to, with what is mounted there.
+    #[inline]
+    pub fn shown_child(&self, name: &[u8]) -> Result<Option<Self>> {
+        let place = find(self.inode(), name).map(|place| self.with(place));
+        Ok(place.map_or_else(|| self.child(name), |place| Ok(Some(place)))?.map(Self::topmost))
+    }
+}
+
 /// Adds them to a folder's listing, which is in the order of its names.
 pub fn join(folder: &Inode, listing: &mut Vec<Listed>) {
     for entry in those_in(folder) {
