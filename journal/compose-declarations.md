@@ -71,3 +71,17 @@ These held:
 
 A privileged service that unmounts its own mount beneath a spared one makes that folder spared too. That follows the rule of the innermost mount, and we left it.
 `O_TMPFILE` across such mounts was not tried. The changes for pinned images and for archives of two platforms were read, and their tests run, but no more.
+
+### The examples of 0ff946fc
+
+The tester ran them unchanged with a debug build of 56fec295, as `run --repeat 20 --seed 1`. None needed an upgrade step.
+
+| example | episodes |
+|---|---|
+| `compose`, `etcd`, `leases`, `slurm` | 20 of 20 passed, each |
+| `galera`, `nats`, `nomad`, `patroni`, `sentinel`, `supervisor`, `zookeeper` | 40 of 40 passed, each |
+| `etcd/branches` | 60 of 60 passed |
+| `leases/unfenced`, which is to fail | 205 of 480 failed; 198 with 0ff946fc |
+| `rabbitmq`, with two seeds | 4 of 4 passed |
+
+A first run of `compose` was stopped after 100 s, with 12 passes and the rest cancelled. `profile` was stopped after a minute with no verdict. `retries` and the hunts were not run.
