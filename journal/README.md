@@ -221,6 +221,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Second readings of the tests of restores and of `up`](second-readings-of-restores.md)
 - [Second readings of the changed tests of Compose](second-readings-of-compose.md)
 - [Second readings of three older changes](second-readings-of-three-older-changes.md)
+- [Second readings of the testers' changes](second-readings-of-the-testers.md)
 - [Second readings of the tests of silent hosts and of commands' waits](second-readings-of-patience.md)
 - [Second readings of the tests of signals, crash loops and pytest](second-readings-of-verdicts.md)
 - [Second readings of the tests of `retry`, failures and searches](second-readings-of-retry.md)

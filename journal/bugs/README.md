@@ -18,6 +18,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [agent-ignores-its-memory-limit](agent-ignores-its-memory-limit.md) | An agent did not see its own control group's limit | mended |
 | [agent-keeps-freed-memory](agent-keeps-freed-memory.md) | Idle agents kept 75 to 110 MiB that they had freed | mended |
 | [agent-on-0.0.0.0-advertises-an-ipv6-address](agent-on-0.0.0.0-advertises-an-ipv6-address.md) | An agent on 0.0.0.0 advertised an IPv6 address | mended |
+| [agent-that-is-stopped-alone-loses-large-results](agent-that-is-stopped-alone-loses-large-results.md) | An agent that was stopped alone lost a caller's output with its large results | mended |
 | [agent-that-starts-in-a-shortage-of-disk-gives-up](agent-that-starts-in-a-shortage-of-disk-gives-up.md) | An agent that first starts in a shortage of disk gives good episodes up | mended |
 | [agent-upgraded-first-stays-down](agent-upgraded-first-stays-down.md) | An agent that was upgraded before its controller stayed down | mended |
 | [aio-ring-never-shows-a-completion](aio-ring-never-shows-a-completion.md) | The ring of an AIO context never showed a completion | mended |
@@ -125,11 +126,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cluster-that-moves-back-loses-its-files](cluster-that-moves-back-loses-its-files.md) | A cluster that moved back lost its files | mended |
 | [cluster-with-millions-of-warps-cannot-move](cluster-with-millions-of-warps-cannot-move.md) | A cluster with millions of warps could not move | mended |
 | [code-that-reads-itself-spoils-replay](code-that-reads-itself-spoils-replay.md) | Code that read itself saw a replay's patch | mended |
+| [collect-by-id-takes-a-shrunk-run-for-the-whole-plan](collect-by-id-takes-a-shrunk-run-for-the-whole-plan.md) | `collect ID` takes a shrunk run for the whole plan | mended |
 | [collect-drops-kept-warp-logs](collect-drops-kept-warp-logs.md) | `collect` dropped warp logs that were asked for | mended |
 | [collect-drops-the-warp-logs-of-an-old-batch](collect-drops-the-warp-logs-of-an-old-batch.md) | `collect` dropped the warp logs of a batch that 82a61bc had run | mended |
 | [collect-exits-0-with-lost-upload](collect-exits-0-with-lost-upload.md) | `collect` exited with 0 though an upload was lost | mended |
 | [collect-merges-episodes-of-one-name](collect-merges-episodes-of-one-name.md) | Two episodes of one name shared a folder | mended |
 | [collect-with-every-verdict-exits-3-after-a-restore](collect-with-every-verdict-exits-3-after-a-restore.md) | `collect` with every verdict exits with 3 after a restore | mended |
+| [collected-branch-has-no-whole-plan](collected-branch-has-no-whole-plan.md) | A collected branch that failed before its fork has no whole plan | mended |
 | [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run \| head` its batch | mended |
 | [commit-is-confirmed-though-its-flush-failed](commit-is-confirmed-though-its-flush-failed.md) | A commit was confirmed though its flush had failed | mended |
 | [compare-of-own-code-sees-a-breakpoint](compare-of-own-code-sees-a-breakpoint.md) | A compare of a program's own code saw a breakpoint | mended |
@@ -174,8 +177,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | mended |
 | [crash-in-a-fork-and-a-late-mount-stop-the-controller](crash-in-a-fork-and-a-late-mount-stop-the-controller.md) | A crash in a fork, and then a late mount, stop the controller | mended |
 | [crash-in-recovery-is-excused-by-the-signal](crash-in-recovery-is-excused-by-the-signal.md) | A second server's own death was excused by the first one's signal | mended |
+| [crash-loop-among-frequent-faults-passes](crash-loop-among-frequent-faults-passes.md) | A crash loop among frequent faults passes | open |
 | [crash-loop-passes-a-search](crash-loop-passes-a-search.md) | A crash loop passed a search | mended |
 | [crash-loop-passes-a-short-pytest-test](crash-loop-passes-a-short-pytest-test.md) | A crash loop passed a short pytest test | mended |
+| [crash-loop-with-uneven-runs-passes](crash-loop-with-uneven-runs-passes.md) | A crash loop with uneven runs passes | mended |
 | [crash-of-a-member-that-has-not-started-passes](crash-of-a-member-that-has-not-started-passes.md) | A crash of a member that had not started passed | mended |
 | [crash-under-pytest-only-warns](crash-under-pytest-only-warns.md) | A crash or a missed fault under pytest was only a warning | mended |
 | [ctrl-c-ends-pythons-local-farm](ctrl-c-ends-pythons-local-farm.md) | Ctrl-C ended the farm of `Farm.local()` while Python went on | mended |
@@ -220,6 +225,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drawn-crash-is-never-undone-after-a-watchdog](drawn-crash-is-never-undone-after-a-watchdog.md) | A drawn `crash` was never undone after a watchdog | mended |
 | [drawn-kill-cuts-short-the-files-reboot](drawn-kill-cuts-short-the-files-reboot.md) | A drawn `kill` cut the file's `reboot` short | mended |
 | [drawn-kill-makes-a-drivers-shutdown-fail-the-sweep](drawn-kill-makes-a-drivers-shutdown-fail-the-sweep.md) | A drawn kill made a driver's `shutdown` fail a sound sweep | mended |
+| [drawn-loop-of-a-service-that-needs-the-tests-fails](drawn-loop-of-a-service-that-needs-the-tests-fails.md) | A drawn loop of a service that needs the tests fails | open |
 | [drawn-reboot-that-did-nothing-counts-as-passed](drawn-reboot-that-did-nothing-counts-as-passed.md) | A drawn `reboot` that did nothing counted as passed | mended |
 | [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | mended |
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
@@ -321,6 +327,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | mended |
 | [fault-lines-from-go-are-not-joined](fault-lines-from-go-are-not-joined.md) | Fault lines that Go's `bufio` cut were not joined | mended |
 | [fault-on-a-member-that-is-off-passes](fault-on-a-member-that-is-off-passes.md) | A partition, link or throttle of a member that is off counts as having acted | mended |
+| [fault-or-exec-just-after-a-cut-exits-3](fault-or-exec-just-after-a-cut-exits-3.md) | A fault or an exec just after a cut exits with 3 | mended |
 | [fault-refuses-a-process-name-with-a-space](fault-refuses-a-process-name-with-a-space.md) | `fault` refused a process whose name has a space | mended |
 | [fault-that-acts-in-a-copy-fails-its-source](fault-that-acts-in-a-copy-fails-its-source.md) | A fault that acts in a copy fails its source's test | mended |
 | [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | mended |
@@ -436,10 +443,12 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [hold-never-reaps-its-commands-daemons](hold-never-reaps-its-commands-daemons.md) | `hold` never reaped its command's daemons | mended |
 | [hold-of-a-running-cluster-ends-well-on-a-cleaned-member](hold-of-a-running-cluster-ends-well-on-a-cleaned-member.md) | A hold of a running cluster ended well on a cleaned member | mended |
 | [hold-replies-give-stale-clock](hold-replies-give-stale-clock.md) | A spread cluster's hold replies were seconds behind its clock | mended |
+| [host-is-closed-for-good-for-a-harmless-file](host-is-closed-for-good-for-a-harmless-file.md) | A host was closed for good for a harmless file | mended |
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (narrowed) | open |
 | [host-that-drops-a-quiet-link-is-fenced-early](host-that-drops-a-quiet-link-is-fenced-early.md) | A host that left a quiet link was fenced early | mended |
 | [host-that-is-short-of-disk-cannot-be-drained](host-that-is-short-of-disk-cannot-be-drained.md) | A host that was short of disk could not be drained | mended |
 | [host-that-lacks-a-helper-fails-most-of-the-queue](host-that-lacks-a-helper-fails-most-of-the-queue.md) | A host that lacked a program failed most of the queue | mended |
+| [host-that-lacks-a-python-module-fails-the-queue](host-that-lacks-a-python-module-fails-the-queue.md) | A host that lacked a Python module failed most of the queue | mended |
 | [host-with-a-stalled-disk-holds-its-episode-for-ever](host-with-a-stalled-disk-holds-its-episode-for-ever.md) | A host with a stalled disk held its episode for ever | mended |
 | [host-with-a-stranded-cluster-looks-empty](host-with-a-stranded-cluster-looks-empty.md) | `hosts` left out a cluster whose episode could not be read | mended |
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
@@ -465,6 +474,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
 | [interrupted-collect-mixes-runs-results](interrupted-collect-mixes-runs-results.md) | An interrupted `collect` mixed two runs' results | mended |
 | [interrupted-fork-keeps-its-copies](interrupted-fork-keeps-its-copies.md) | A caller that hung up while the store stalled left its clusters behind | mended |
+| [interrupted-pytest-test-waits-for-a-silent-host](interrupted-pytest-test-waits-for-a-silent-host.md) | An interrupted pytest test waits for a silent host | mended |
 | [ipv6-forwarding-of-all-misses-default](ipv6-forwarding-of-all-misses-default.md) | IPv6's forwarding of all links missed the default | mended |
 | [java-cannot-read-the-input-of-exec](java-cannot-read-the-input-of-exec.md) | Java could not read the input of `exec` | mended |
 | [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | mended |
@@ -539,6 +549,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [lead-swings-for-ever-if-no-side-of-a-cut-has-most-hosts](lead-swings-for-ever-if-no-side-of-a-cut-has-most-hosts.md) | The lead swung for as long as a cut lasted | mended |
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
 | [leader-change-kills-a-fork-of-a-moved-cluster](leader-change-kills-a-fork-of-a-moved-cluster.md) | A change of leader killed a fork of a moved cluster | mended |
+| [leader-cut-off-as-it-wakes-is-replaced-late](leader-cut-off-as-it-wakes-is-replaced-late.md) | A leader that is cut off as it wakes is replaced late | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
 | [leader-that-begins-in-a-cut-is-never-replaced](leader-that-begins-in-a-cut-is-never-replaced.md) | A leader that begins in a cut is never replaced | mended |
@@ -646,6 +657,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-data-lost-by-late-close-or-rename](old-data-lost-by-late-close-or-rename.md) | A close, rename or removal kept data unsafe past 40 s | mended |
 | [old-drivers-partitions-add-up-after-the-upgrade](old-drivers-partitions-add-up-after-the-upgrade.md) | A stored driver's partitions added up after the upgrade | mended |
 | [old-etcd-before-late-mount-splits-the-log](old-etcd-before-late-mount-splits-the-log.md) | An old etcd and a late mount together gave the log two histories | mended |
+| [old-junit-file-behind-a-link-is-the-cause](old-junit-file-behind-a-link-is-the-cause.md) | An old JUnit file behind a link is the cause | open |
 | [old-search-has-no-conclusion](old-search-has-no-conclusion.md) | A search that ended under 9b1f49ad had no conclusion | mended |
 | [old-shelf-keeps-rewritten-links](old-shelf-keeps-rewritten-links.md) | The shelf of 82a61bc went on giving archives with rewritten links | mended |
 | [old-store-that-took-work-after-a-move-serves-on](old-store-that-took-work-after-a-move-serves-on.md) | A moved farm's old store serves on once it has taken work | mended |
@@ -764,6 +776,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy](pytest-misses-a-broken-assertion-in-teardown-or-after-a-copy.md) | pytest missed an assertion that broke in a teardown, or after a copy's report | mended |
 | [pytest-misses-a-farm-from-getfixturevalue](pytest-misses-a-farm-from-getfixturevalue.md) | pytest misses a farm from `getfixturevalue` | mended |
 | [pytest-misses-a-forked-workers-cluster-with-no-block](pytest-misses-a-forked-workers-cluster-with-no-block.md) | pytest misses a forked worker's cluster that has no block | mended |
+| [pytest-misses-what-a-shared-pool-does](pytest-misses-what-a-shared-pool-does.md) | pytest misses what a shared pool does | mended |
 | [pytest-passes-a-broken-assertion-in-a-copy](pytest-passes-a-broken-assertion-in-a-copy.md) | pytest passed a broken assertion in a copy | mended |
 | [pytest-passes-a-crash-loop-beside-any-fault](pytest-passes-a-crash-loop-beside-any-fault.md) | pytest passed a crash loop beside any fault | mended |
 | [pytest-passes-if-a-block-ends-in-an-expected-error](pytest-passes-if-a-block-ends-in-an-expected-error.md) | pytest passed if a block ended in an expected error | mended |
@@ -880,6 +893,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reply-handed-to-another-thread-is-warped-over](reply-handed-to-another-thread-is-warped-over.md) | A reply that was handed to another thread was warped over | mended |
 | [reply-passes-its-own-pause](reply-passes-its-own-pause.md) | `resume --until` gave a later time, or `running`, if another caller ran the cluster at once | mended |
 | [report-that-kills-a-forked-worker-excuses-the-crash](report-that-kills-a-forked-worker-excuses-the-crash.md) | A report that killed a forked worker excused the crash | mended |
+| [request-that-always-fails-repeats-for-ever](request-that-always-fails-repeats-for-ever.md) | A request that always fails repeats for ever | mended |
 | [rerun-deletes-users-files](rerun-deletes-users-files.md) | A later run deleted the user's `.pcap`, `.core` and `.stdout` files | mended |
 | [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | mended |
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
@@ -907,6 +921,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restore-of-a-backup-taken-in-a-drain-rolls-a-cluster-back](restore-of-a-backup-taken-in-a-drain-rolls-a-cluster-back.md) | A restore of a backup that was taken in a drain rolls a cluster back | mended |
 | [restore-of-a-copy-from-mid-restore-exits-0-and-is-refused](restore-of-a-copy-from-mid-restore-exits-0-and-is-refused.md) | A restore of a copy from within another exited with 0, and was refused | mended |
 | [restore-of-a-lost-store-rolls-a-moved-cluster-back](restore-of-a-lost-store-rolls-a-moved-cluster-back.md) | A restore of a lost store rolls a moved cluster back | mended |
+| [restore-of-a-whole-store-fails-a-moving-cluster](restore-of-a-whole-store-fails-a-moving-cluster.md) | A restore of a whole store fails a cluster that is moving | mended |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | mended |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | mended |
 | [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | mended |
@@ -970,6 +985,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-when-shrink-dropped-the-drawn-faults](retry-says-fixed-when-shrink-dropped-the-drawn-faults.md) | `retry` says `fixed` when `shrink` has dropped the drawn faults | mended |
 | [retry-says-fixed-when-shrink-dropped-the-written-fault](retry-says-fixed-when-shrink-dropped-the-written-fault.md) | `retry` said `fixed` when `shrink` had dropped the file's own fault | mended |
 | [retry-shifts-a-fault-before-its-sweeps-gap](retry-shifts-a-fault-before-its-sweeps-gap.md) | `retry` shifted a fault before its sweep's `gap` | mended |
+| [retry-takes-an-earlier-releases-replay-for-a-whole-plan](retry-takes-an-earlier-releases-replay-for-a-whole-plan.md) | `retry` takes a replay of 0ff946fc for a whole plan | open |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-tries-only-the-first-branches](retry-tries-only-the-first-branches.md) | `retry` tried only the first branches | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
@@ -990,6 +1006,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
 | [run-advises-saving-a-snapshot-as-utf-8](run-advises-saving-a-snapshot-as-utf-8.md) | `run` advised saving a saved cluster as UTF-8 | mended |
 | [run-branch-passes-a-fault-that-never-acted](run-branch-passes-a-fault-that-never-acted.md) | `run --branch` passed a branch whose drawn fault never acted | mended |
+| [run-counts-though-its-host-got-a-missing-file-meanwhile](run-counts-though-its-host-got-a-missing-file-meanwhile.md) | A run counted though its host got a missing file only meanwhile | mended |
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
 | [run-does-not-pick-up-a-batch-after-the-upgrade](run-does-not-pick-up-a-batch-after-the-upgrade.md) | `run --batch` did not pick up a batch that 82a61bc had accepted | mended |
 | [run-exits-0-with-a-failure-after-a-restore](run-exits-0-with-a-failure-after-a-restore.md) | `run` exited with 0 beside a failure after a restore | mended |
@@ -1027,6 +1044,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [search-forgets-hung-boots](search-forgets-hung-boots.md) | A search exited 0 though boots were still spinning | mended |
 | [search-from-set-up-forgets-its-faults](search-from-set-up-forgets-its-faults.md) | A search that counted from set-up forgot its faults | mended |
 | [search-merges-go-test-failures](search-merges-go-test-failures.md) | A search took all failing Go tests for one failure | mended |
+| [search-misses-a-crash-loop-beside-a-verdict-service](search-misses-a-crash-loop-beside-a-verdict-service.md) | A search misses a crash loop beside a verdict service | mended |
 | [search-on-a-restored-store-forgets-its-latest-snapshot](search-on-a-restored-store-forgets-its-latest-snapshot.md) | After a cold restore, a search's reported failure was gone | mended |
 | [search-overwrites-anothers-summary](search-overwrites-anothers-summary.md) | A search overwrote another episode's `search.json` | mended |
 | [search-passes-branches-that-ended-before-their-faults](search-passes-branches-that-ended-before-their-faults.md) | A search passed branches that ended before their faults | mended |
@@ -1096,6 +1114,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [signal-during-lease-break-hangs-guest-kernel](signal-during-lease-break-hangs-guest-kernel.md) | A signal during a lease break spun the guest's kernel | mended |
 | [signal-for-an-exited-thread-kills-its-process](signal-for-an-exited-thread-kills-its-process.md) | `SIGKILL` for a first thread that had exited killed the others | mended |
 | [signal-that-kills-a-test-command-fails-the-run](signal-that-kills-a-test-command-fails-the-run.md) | A signal that killed a test command failed the run | mended |
+| [signal-to-a-check-in-another-member-passes](signal-to-a-check-in-another-member-passes.md) | A signal to a check in another member passes | mended |
 | [signal-to-process-1-is-dropped](signal-to-process-1-is-dropped.md) | A signal to process 1 of a service was dropped | mended |
 | [signals-make-polling-work-free](signals-make-polling-work-free.md) | Signals made work that polls a flag free | mended |
 | [signed-put-has-no-signed-length](signed-put-has-no-signed-length.md) | A signed PUT has no signed length | mended |
@@ -1139,6 +1158,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [space-after-comma-splits-a-partitions-side](space-after-comma-splits-a-partitions-side.md) | A space after a comma split a partition's side | mended |
 | [sparse-mapped-stores-fill-the-disk](sparse-mapped-stores-fill-the-disk.md) | 13 MiB of mapped stores filled a disk of 4 GiB | mended |
 | [sparse-upload-takes-all-an-agents-memory](sparse-upload-takes-all-an-agents-memory.md) | A sparse upload took all an agent's memory | mended |
+| [spell-steps-back-a-stored-episodes-date](spell-steps-back-a-stored-episodes-date.md) | A quiet spell steps back the date of a stored episode | mended |
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | open |
 | [splice-duplicates-and-drops-pipe-data](splice-duplicates-and-drops-pipe-data.md) | `splice` repeated and dropped a pipe's bytes | mended |
 | [spread-cluster-fails-though-its-leaving-part-fits](spread-cluster-fails-though-its-leaving-part-fits.md) | A spread cluster failed though its leaving part fitted | mended |
@@ -1192,7 +1212,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [store-lost-during-a-second-move-fails-the-cluster](store-lost-during-a-second-move-fails-the-cluster.md) | A store that is lost during a second move fails the cluster | mended |
 | [store-lost-during-a-second-moves-transfer-loses-the-cluster](store-lost-during-a-second-moves-transfer-loses-the-cluster.md) | A store that is lost during a second move's transfer loses the cluster | mended |
 | [store-that-loses-its-last-second-is-served](store-that-loses-its-last-second-is-served.md) | A store that lost its last second was served | mended |
+| [stored-episode-passes-with-its-driver-killed](stored-episode-passes-with-its-driver-killed.md) | A stored episode passes with its driver killed | mended |
 | [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
+| [stored-trunk-of-a-slow-host-goes-on-serving](stored-trunk-of-a-slow-host-goes-on-serving.md) | A stored trunk of a slow host went on serving | mended |
 | [stores-beside-generated-code-are-charged-for-hidden-faults](stores-beside-generated-code-are-charged-for-hidden-faults.md) | A program that wrote and ran generated code by turns read 40 times too long | mended |
 | [stray-snapshot-stops-every-controller](stray-snapshot-stops-every-controller.md) | A stray file in the log kept every controller from leading | mended |
 | [stuck-guest-at-the-end-outlasts-real-limit](stuck-guest-at-the-end-outlasts-real-limit.md) | A guest that is stuck as it powers off held the run past `real_limit` | mended |
