@@ -28,7 +28,7 @@ The mock's parts used to advance only while it had a link. They are tasks of the
 One bug, in a run with no faults: [a restore of a whole store failed moving clusters](bugs/restore-of-a-whole-store-fails-a-moving-cluster.md) where there were several controllers, after a first fix had passed its test with one.
 The run was the same each time, so we paused it inside the halt and asked each controller, which showed that the fault was the client's.
 
-Five searches before that fix found no lost batch, second verdict or second life. Each ran for under three minutes on four shared cores, with the test build and 45 s of work a branch.
+Six searches before that fix found no lost batch, second verdict or second life. Each ran for under three minutes on four shared cores, with the test build and 45 s of work a branch.
 
 | `restore` | faults a branch | passed | missed a fault |
 |---|---|---|---|
@@ -36,7 +36,8 @@ Five searches before that fix found no lost batch, second verdict or second life
 | `openly` | 5 | 81 | 0 |
 | `after-loss` | 5 | 70 | 1 |
 | `never` | 9, and shorter | 126 | 3 |
+| `openly` | 9, and shorter | 71 | 0 |
 | `after-loss` | 9, and shorter | 120 | 11 |
 
-That is little. Two of them were still meeting new signs, and a search lets any cluster fail once there has been a restore, which is why none reported that bug.
+That is little. Three of them were still meeting new signs, and a search lets any cluster fail once there has been a restore, which is why none reported that bug.
 The planted breaches are in the mock and the driver. We have not yet shown that a search finds a bug that is planted in a controller.
