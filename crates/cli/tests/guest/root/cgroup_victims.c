@@ -63,6 +63,8 @@ static void predict(struct model *model, struct step step) {
         *(step.kind == PRIVATE ? &model->own[worker] : &model->lasting) += is_charged * PAGE;
         model->size[worker] += step.kind == APPEND ? 0 : PAGE;
     }
+    // A victim leaves as much room under either limit. So where a step fills that to the last page, the two agree on a tie.
+    model->is_unsure |= is_charged && model->limit == LIMIT && used(model) == LIMIT;
 }
 
 static void fill(char *memory, struct step step) {
