@@ -43,12 +43,16 @@ pub struct Handle {
 
 /// The largest size that the caller may give a file. Fails with `SIGXFSZ` if that is under `needed`.
 pub fn size_limit(needed: u64) -> Result<u64> {
-    let limit = process::current().process.limit(RLIMIT_FSIZE).soft;
+    let limit = most_size();
     if needed > limit {
         signal::raise(SIGXFSZ);
         return Err(Errno::EFBIG);
     }
     Ok(limit)
+}
+
+fn most_size() -> u64 {
+    process::current().process.limit(RLIMIT_FSIZE).soft
 }
 
 /// Does what goes with any change of a file's contents by a program.
@@ -179,7 +183,8 @@ impl Handle {
             durability::await_room(from.remaining())?;
         }
         let start = || if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
-        let fitting = file.make_room(|| start()..start().saturating_add(from.remaining() as u64), from.is_user());
+        let end = || start().saturating_add(from.remaining() as u64).min(most_size());
+        let fitting = file.make_room(|| start()..end(), from.is_user());
         let (path, start) = (self.path.current()?, start());
         let room = (size_limit(start.saturating_add(1))? - start).min(fitting.unwrap_or(u64::MAX));
         let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;

@@ -94,10 +94,6 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     if !keep_size && range.end > file.size() {
         size_limit(range.end)?;
     }
-    // As on Linux, one that is killed leaves nothing behind.
-    if mode & FALLOC_FL_PUNCH_HOLE == 0 && file.make_room(|| range.clone(), true).is_some() {
-        return Err(Errno::EINTR);
-    }
     let bytes_before = file.occupied_bytes();
     change(file, inode, range, keep_size)?;
     if inode.volume.is_shared() && file.occupied_bytes() > bytes_before {

@@ -118,10 +118,11 @@ impl Regular {
         self.extent.next_data(offset)
     }
 
-    /// Comes before a range of a file in memory is given pages, and kills until the running thread's limits have room for them.
+    /// Comes before a write to a file in memory, and kills until the running thread's limits have room for its pages.
     /// If that kills the thread itself, it gives how much of the range fits. The range is asked for again after a wait.
     pub fn make_room(&self, range: impl Fn() -> Range<u64>, may_wait: bool) -> Option<u64> {
-        let range = || overlap(&range(), &(0..Extent::BYTES));
+        let is_allowed = |range: &Range<u64>| self.refuse_if_sealed(WRITE_SEALS, range.end).is_ok();
+        let range = || Some(overlap(&range(), &(0..Extent::BYTES))).filter(is_allowed).unwrap_or_default();
         let Room::Refused(room_bytes) = self.ask_for_room(range, may_wait) else { return None };
         let mut left_bytes = room_bytes - room_bytes % PAGE as u64;
         let end = self.in_memory.as_ref()?.gaps(&pages_around(&range())).into_iter().find_map(|gap| {
@@ -227,7 +228,7 @@ impl Regular {
     /// Sets room aside without using memory for it.
     pub fn allocate(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
         self.refuse_if_sealed(0, range.end)?;
-        self.reserve(&range)?;
+        self.reserve_whole(&range)?;
         self.preallocated_to.update(|end| if range.start <= end { end.max(range.end) } else { end });
         if keep_size || range.end <= self.size() { Ok(()) } else { self.reshape(inode, 0..0, Some(range.end)) }
     }
@@ -243,7 +244,7 @@ impl Regular {
     /// Makes a range read as zeroes, and keeps room for it. It changes nothing if there is none.
     pub fn zero(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
         self.refuse_if_sealed(WRITE_SEALS, range.end)?;
-        self.reserve(&range)?;
+        self.reserve_whole(&range)?;
         self.reshape(inode, range.clone(), None)?;
         self.allocate(inode, range, keep_size)
     }
@@ -356,6 +357,15 @@ impl Regular {
             self.allocated.borrow_mut().insert(pages_around(range));
         }
         Ok(())
+    }
+
+    /// For `fallocate`. As on Linux, one that is killed leaves nothing behind, and one that is larger than its tmpfs takes no memory.
+    fn reserve_whole(&self, range: &Range<u64>) -> Result<()> {
+        let may_fit = range.end - range.start <= self.quota.caps().0;
+        if may_fit && matches!(self.ask_for_room(|| range.clone(), true), Room::Refused(_)) {
+            return Err(Errno::EINTR);
+        }
+        self.reserve(range)
     }
 
     /// Reserves as much of a range as there is room for, from its start.
