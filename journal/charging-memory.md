@@ -58,3 +58,20 @@ The first run of the new build was slow in every row, and is left in.
 The first row takes about 10,000 more faults, 18,000 more calls of `mprotect` and 23,000 more of the host's own faults. A tenth for the program that uses shared memory most was not too dear,
 so the fallback was not built: to call a run `incomplete` when a kill leaves its survivors over the limit.
 In those runs PostgreSQL's cluster time rose by as much, so the opening of pages has since been taken off the guest's clock.
+
+## What a tester found
+
+A model that had written none of this compared f4ba2c76 with 0ff946fc and with Linux, on a crowded machine and with a debug build.
+
+- **One regression in kills:** [a call that a tmpfs refuses](bugs/refused-write-to-a-tmpfs-kills-for-memory.md) still asked for room.
+- **The model's tie was in the tests too.** The fourth program ended a step exactly at the limit, so a few pages of tables decided it, on Linux as well. Such a step is now not drawn, which changes no other of the 61 programs.
+  With that, 700 programs agree under a group's limit, and 700 under a member's with free computing.
+- **Scattered shared memory is slow,** and that stays open. Past 12,000 separate runs a process's mapping is closed and opened again and again. 200,000 stores to 30,000 places took 1.2 s of cluster time, where 0ff946fc took 0.16 s.
+  A dense table of 256 MiB that is filled at random gets over it, since its runs join: 1.0 s against 0.47 s.
+- **A `sendfile` or a `read` can still die with its victim,** if that holds memory files. So it did at 0ff946fc, and it stays open.
+- A `siglongjmp` out of a handler does escape the rest of a delay. By reading, Linux would have left the rest of those stores undone, and so not have delayed for them either.
+
+These held. PostgreSQL, Redis's forks, Java, Go, Node and Python's `multiprocessing` lived or died as at 0ff946fc, far from their `memory` and near it, with both kinds of computing, and their replays were exact.
+PostgreSQL beside a pool of Python's workers was forked and replayed, and gave the same digests from a snapshot.
+Futexes, signal stacks, thread stacks, code, `mremap`, `mincore` and short reads into a vast buffer all work in shared memory that is still absent.
+Results of 0ff946fc open in `logs`, `explain` and `timeline`, and a replay of one is refused with the two versions' names.
