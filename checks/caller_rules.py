@@ -6,10 +6,14 @@ from itertools import pairwise
 
 from episodes import BASE_LATENCY_NS
 from guest_rules import DRIFT_NS, Trace
-from history import Call, Cluster, Json
+from history import Call, Cluster, Fault, Json
 
 STATUS_OPS = {"status", "pause", "resume", "born"}
 ENDS = {"ended", "failed"}
+DEATHS = {"kill", "empty-disk", "old-disk", "terminate"}
+RESTORES = {"restore", "restore-as-it-is"}
+DEATH_SECONDS = 90
+"""An agent's disk may be copied between its fault's date and its death, and a caller may get a cluster's id late."""
 
 
 def replies(cluster: Cluster, *ops: str) -> Iterator[tuple[Call, Json]]:
@@ -219,3 +223,21 @@ def goes_on_or_fails(cluster: Cluster) -> Iterator[str]:
         if error.startswith(("404", "500")) or (error and cluster["calm"] and call["op"] != "release-late"):
             yield f"{call['op']} got {error}"
             return
+
+
+def outlasts_silence(cluster: Cluster, faults: list[Fault]) -> Iterator[str]:
+    """No fault is as long as its patience. So it fails only if an agent dies in its time, or a restore meets its move.
+
+    A record with no faults may be of real machines, whose faults the recorder does not know.
+    """
+    if faults and "dates" in cluster and not cluster["evidence"] and not cluster["stuck"]:
+        adopted, finished = cluster["dates"]
+        met = {
+            (fault["action"], fault["node"].rstrip("0123456789"))
+            for fault in faults
+            if adopted - fault["seconds"] - DEATH_SECONDS < fault["date"] < finished
+        }
+        has_cause = any(action in RESTORES or (action in DEATHS and role == "agent") for action, role in met)
+        reasons = {status["report"]["reason"] for _, status in replies(cluster, "status") if status.get("report")}
+        if not has_cause or "`patience`" in str(reasons):
+            yield f"it failed with {reasons}, and met {sorted(met)}"

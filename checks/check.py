@@ -212,6 +212,7 @@ class Checker:
         self.seen.update(f"calls: {call['op'] if 'reply' in call else 'with an error'}" for call in cluster["calls"])
         for caller_rule in CALLER_RULES:
             self._apply(caller_rule, cluster["id"], cluster)
+        self._apply(caller_rules.outlasts_silence, cluster["id"], cluster, self.faults)
         if cluster["evidence"] is None:
             return
         setup = cluster["setup"]

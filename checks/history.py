@@ -67,6 +67,8 @@ class Cluster(TypedDict):
     stuck: str | None
     copies: NotRequired[list[str]]
     """The clusters that the farm listed as its forks in the end."""
+    dates: NotRequired[tuple[float, float]]
+    """When its caller got its id, and when that had seen it go on or fail."""
 
 
 Deeds = dict[str, list[tuple[int, str]]]

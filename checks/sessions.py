@@ -36,6 +36,7 @@ class Handle:
         self.client = client
         self.id = cluster
         self.entry = Cluster(kind="cluster", id=cluster, calm=calm, setup=setup, calls=[], evidence=None, stuck=None)
+        self.adopted = time.time()
         self.marks: list[str] = []
         """What has been written to the first probe's disk, here and before the fork."""
 
@@ -94,6 +95,7 @@ class Handle:
             persist(attempt)
         except Failed as error:
             self.entry["stuck"] = str(error)
+        self.entry["dates"] = self.adopted, time.time()
 
 
 Action = Callable[[Handle], None]

@@ -749,6 +749,12 @@ def saved_cluster_with_other_output(record: Record) -> None:
     record.call("save")[1]["lines"] = "others"
 
 
+def cluster_that_a_partition_fails(record: Record) -> None:
+    cluster = next(cluster for cluster in record.clusters() if "dates" in cluster)
+    cluster["evidence"] = None
+    record.entries.insert(0, Fault(kind="fault", node="agent1", action="cut", date=cluster["dates"][0], seconds=16))
+
+
 def no_load(record: Record) -> None:
     record.entries.clear()
 
@@ -878,6 +884,7 @@ PLANTS = [
     (move_that_rolls_back, "moves_change_nothing"),
     (work_on_a_drained_host, "drained_hosts_are_empty"),
     (saved_cluster_with_other_output, "saves_are_exact"),
+    (cluster_that_a_partition_fails, "outlasts_silence"),
     (no_load, "coverage"),
 ]
 
