@@ -56,7 +56,7 @@ With one such host, one for the leader alone and two for the rival, it is two ag
 A command counted 60 s from its first failure. Some had a second loop around that, which asked for the token's grant, and Python guessed from how long a request had been in hand.
 Now one loop pings each second from the first failure on, and gives up 60 s after the last answer. A farm that nobody can lead answers pings too, so it marks them.
 
-The cost is that a request which can never succeed, as behind a proxy that always breaks it, is repeated until the user stops it. The command prints the reason after 10 s. Agents keep the old bound, since the leader can give their work to another host.
+At first a request which could never succeed, as behind a proxy that always breaks it, was [repeated until the user stopped it](bugs/request-that-always-fails-repeats-for-ever.md). It now has ten minutes, and the command prints the reason after 10 s. Agents keep the old bound, since the leader can give their work to another host.
 
 A long `start --until` had to become resumable, or each cut would have begun it again for ever. The start is answered after 2 s, and a second request waits for the pause.
 
@@ -68,3 +68,31 @@ A long `start --until` had to become resumable, or each cut would have begun it 
 
 The agent keeps the answers to its last 4,096 numbered releases. They do not move with a cluster, so a release that is repeated across a move says that the hold was lost, which is the safe answer.
 A fault is still never sent twice, for the same reason: a move would forget that it had happened.
+
+## What a tester found
+
+The tester was a model that wrote none of this. It found and mended four bugs: [a late takeover](bugs/leader-cut-off-as-it-wakes-is-replaced-late.md),
+[a request that never ended](bugs/request-that-always-fails-repeats-for-ever.md), [a fault or `exec` just after a cut](bugs/fault-or-exec-just-after-a-cut-exits-3.md),
+and [a failed pytest test that still waited](bugs/interrupted-pytest-test-waits-for-a-silent-host.md).
+
+These are the seconds from the cut of a leader until another leads, with three controllers and four agents on a crowded machine:
+
+| the leader is cut off | 0ff946fc | 8f633113's rule | now |
+|---|---|---|---|
+| in a steady farm, 14 times | 7.2 to 8.1 | 7.1 to 8.1 | not measured |
+| as its term begins, 14 times | 7.6 to 8.2 | 7.8 to 8.2 | not measured |
+| as all controllers wake from 5 s, 10 times (now 24) | 8.1 to 9.3 | 8.0 to 10.1 | 7.0 to 8.3 |
+
+The model of partitions missed the late takeover, since its agents join in the tick in which they ask, and it allows 30 s. It drives the controller's own state machines, but plays the loops around them.
+
+For a request that keeps failing, a count of tries would also have ended long waits behind a proxy's time limit, and a minute would have ended a request that is lost twice, 61 s apart. So the bound is ten minutes, and waits have none.
+
+The outside check allowed any caller's cluster to fail under any fault, so it could not have seen a return of the old losses. It now has the rule `outlasts_silence`.
+
+These held:
+
+- Three clusters on three hosts each went through a cut of one host for 170 s, with `resume`, `fork`, `wait` and `logs --follow` waiting. The log had each of its 300 lines. They went on about 50 s after the cut, when TCP next tried. No test in CI is that long.
+- In three minutes of pauses, cuts and killed controllers, most of them 11 to 16 s long, none of 127 callers' clusters failed. No batch's episode needed more than two attempts.
+- A partition of any length costs a batch's episode one of its 30 attempts, since no host that is not heard gets work. This is from reading.
+- A start goes to another host if its own stalls. A move outlasts a stall of either host, and `fork`, `save` and `hold` outlast one that begins just before them.
+- `rm` and a drain's deadline end the wait for a lost host, and `rm` ends a `start --until`. A fork and a saved cluster keep their source's patience.
