@@ -257,6 +257,7 @@ class Checker:
         for rule in BATCH_RULES:
             self._apply(rule, batch["id"], batch)
         self._apply(run_rules.runs_are_replayable, batch["id"], batch, self.faults)
+        self._apply(farm_rules.only_sick_hosts_are_blamed, batch["id"], batch, self.faults)
         trunks: defaultdict[tuple[int, int, int], set[str]] = defaultdict(set)
         verdicts = run_rules.last_verdicts(batch)
         runs = [(verdict["report"]["name"], verdict["report"]["seed"]) for verdict in verdicts]

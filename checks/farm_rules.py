@@ -1,10 +1,11 @@
 """Rules about verdicts, and about the farm itself."""
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 from itertools import dropwhile, pairwise
 
-from history import Batch, Crash, Removal, Reread, Resources, Takeover, Traffic, WrongStore
+from history import Batch, Crash, Fault, Json, Removal, Reread, Resources, Takeover, Traffic, WrongStore
 from run_rules import last_verdicts, was_cancelled
 
 MIB = 1 << 20
@@ -32,8 +33,23 @@ def one_verdict_each(batch: Batch) -> Iterator[str]:
         yield f"the verdicts are numbered {[verdict['seq'] for verdict in verdicts]}"
 
 
+def as_delivered(verdict: Json) -> Json:
+    """Without the notices that its host was closed later. `only_sick_hosts_are_blamed` judges those."""
+    notices = [it for it in verdict["report"].get("host_notices", []) if " was closed after this verdict, " not in it]
+    return verdict | {"report": verdict["report"] | {"host_notices": notices}}
+
+
+def only_sick_hosts_are_blamed(batch: Batch, faults: list[Fault]) -> Iterator[str]:
+    sick = {(fault["node"], fault["action"]) for fault in faults}
+    reports = (verdict["report"] for reading in batch["readings"] for verdict in reading)
+    for line in {line for report in reports for line in report["retries"] + report.get("host_notices", [])}:
+        blamed = re.search(r"host (\w+) (?:was closed after this verdict, since it )?(lacks|has under a third)", line)
+        if blamed and (blamed[1], "lack" if blamed[2] == "lacks" else "slow-cpu") not in sick:
+            yield f"{blamed[1]} had no such fault: {line}"
+
+
 def verdicts_stay(batch: Batch) -> Iterator[str]:
-    for earlier, later in pairwise(batch["readings"]):
+    for earlier, later in pairwise([as_delivered(verdict) for verdict in reading] for reading in batch["readings"]):
         if later[: len(earlier)] != earlier:
             before, after = ([(v["seq"], v["cluster"]) for v in verdicts] for verdicts in (earlier, later))
             yield f"the verdicts were {before}, and then {after}"

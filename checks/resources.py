@@ -122,6 +122,8 @@ def measure(farm: Farm, client: Client) -> Resources:
     uploads = {Path(name).stem for name in sizes if name.startswith("v1/files/")}
     kept = {key for key in keys if key.startswith(TRUNK_KEYS) or is_pending_deletion(key) or is_holder(key, uploads)}
     kept |= set(filter(REVOCATION_KEY.fullmatch, keys))
+    # Why a host was closed is kept for as long as the verdicts that it may have swayed.
+    kept |= {f"finding/{node.name}" for node in farm.agents}
     amounts["keys"] = dict.fromkeys(keys - kept, 1)
     return Resources(kind="resources", amounts=amounts, strays=found)
 

@@ -32,7 +32,9 @@ def was_cancelled(batch: Batch, verdict: Json) -> bool:
 
     On a calm farm, a cluster that is lost as well has failed by itself.
     """
-    if batch["cancelled_at"] is None or verdict in batch["readings"][batch["cancelled_at"] - 1]:
+    if batch["cancelled_at"] is None:
+        return False
+    if any(it["cluster"] == verdict["cluster"] for it in batch["readings"][batch["cancelled_at"] - 1]):
         return False
     report = verdict["report"]
     if was_lost_while_cancelled(report):

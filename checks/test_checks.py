@@ -246,6 +246,11 @@ def lost_verdict(record: Record) -> None:
         del verdicts[6:]
 
 
+def sound_host_that_is_closed(record: Record) -> None:
+    notice = "host agent1 was closed after this verdict, since it has under a third of the speed of 2 of the 3 hosts"
+    record.report("calm")["host_notices"] = [notice]
+
+
 def double_verdict(record: Record) -> None:
     verdicts = record.batch()["readings"][-1]
     verdicts.append(verdicts[0] | {"seq": len(verdicts)})
@@ -777,6 +782,7 @@ PLANTS = [
     (lost_verdict, "one_verdict_each"),
     (double_verdict, "one_verdict_each"),
     (replaced_verdict, "verdicts_stay"),
+    (sound_host_that_is_closed, "only_sick_hosts_are_blamed"),
     (failure_that_passes, "verdicts_are_right"),
     (failure_that_passes, "same_as_stock_clock"),
     (failed_cluster_with_an_old_clock, "status_rises"),
