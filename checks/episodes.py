@@ -145,6 +145,13 @@ files = { "/private" = "private" }
 verdict = true
 """
 
+SHELL = """
+[[member]]
+name = "only"
+command = ["sh", "-c", "{script}"]
+verdict = true
+"""
+
 SWEEP_BRANCHES = 24
 SWEEP = """
 {top}
@@ -276,6 +283,11 @@ class Episodes:
 
     def trivial(self) -> Episode:
         return self._plain("trivial", "pass", '[[member]]\nname = "only"\ncommand = ["echo", "done"]\nverdict = true')
+
+    def helped(self, helper: Path) -> list[Episode]:
+        """On a host that lacks that program, the one would fail, and the other would skip its check and pass."""
+        scripts = {"helped": ("pass", helper), "unhelped": ("fail", f"if {helper}; then exit 1; fi")}
+        return [self._plain(name, outcome, SHELL.format(script=script)) for name, (outcome, script) in scripts.items()]
 
     def drawn(self) -> Episode:
         """It prints random bytes that name its boot."""

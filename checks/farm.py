@@ -1,6 +1,7 @@
 """A farm on this machine: an object store, controllers and agents."""
 
 import os
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -11,6 +12,9 @@ from stores import Bucket, Folder, Store
 
 HOST_FOLDER = Path("/usr/src")
 """A system folder that the farm's mount namespace covers, so that a host's files can change under its trunks."""
+TOOLS = HOST_FOLDER / "tools"
+"""It has the program `helper`. Each agent has its own copy, so that one can lack that."""
+SLOWNESS = "LOCKSTEP_SLOWNESS_FILE"
 OWN_FILES = {"/etc/passwd": b"service%d:x:999:999::/:/bin/false\n", "/etc/ld.so.cache": b"%d"}
 """Each agent's copy of these has this at its end, with its number, as on hosts that are installed otherwise."""
 NEW_FARM = time.strftime("--new-farm=%F")
@@ -28,6 +32,8 @@ class Farm:
             run(f"ip {step}")
         (folder / "host").mkdir()
         subprocess.run(["mount", "--bind", folder / "host", HOST_FOLDER], check=True)
+        TOOLS.mkdir()
+        shutil.copy("/bin/true", TOOLS / "helper")
         SPARE_NOTES.mkdir(mode=0o700, exist_ok=True)
         run(COVER_SPARE_NOTES)
         self.binary = binary
@@ -53,6 +59,9 @@ class Farm:
         for index, node in enumerate(self.agents):
             for path, ending in OWN_FILES.items():
                 node.install(path, ending % 10**index)
+            shutil.copytree(TOOLS, node.own(TOOLS))
+            node.cover(TOOLS)
+            node.env = {SLOWNESS: str(node.own(Path("slowness")).resolve())}
             node.command = [binary, "agent", f"--token={token}", f"--data={node.data}", f"--name={node.name}"]
             node.command += [f"--server={','.join(self.servers)}", "--cache=64KiB"]
             node.command += [f"--cores={cores}"] if cores else []

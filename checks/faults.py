@@ -17,6 +17,7 @@ from farm_rules import REFUSALS
 from history import Crash, Entry, Fault, Takeover
 from nodes import Node
 from resources import TRUNKS
+from sickness import SIGNS, sicken, sicknesses
 from stores import INJECTIONS, Folder
 from wrong_stores import swap_in
 
@@ -39,7 +40,7 @@ class Kind(NamedTuple):
     """No other fault strikes these meanwhile."""
 
 
-def possible_faults(farm: Farm) -> list[Kind]:
+def possible_faults(farm: Farm, with_long: bool) -> list[Kind]:
     """The first agent and the first of several controllers are never killed, so that their leaks add up."""
     agents, controllers, buckets = ([it.name for it in of] for of in (farm.agents, farm.controllers, farm.store.nodes))
     kinds = [Kind(action, names) for names in (agents, controllers, buckets) for action in ("pause", "cut")]
@@ -57,6 +58,7 @@ def possible_faults(farm: Farm) -> list[Kind]:
         kinds += [Kind(action, ["leader"], [STORE, *controllers]) for action in ("kill", "cut", "cut-from-store")]
         kinds.append(Kind("pause", ["controllers"], controllers))
     kinds += [Kind("terminate", agents[1:]), Kind("spoil-trunks", [STORE])]
+    kinds += [Kind(action, agents, agents) for action in sicknesses(farm) if with_long]
     # A controller that remembers nothing would rightly begin a farm where the folder is missing.
     for index, kind in enumerate(kinds):
         if not buckets and (kind.action, kind.targets) in (("down", [STORE]), ("empty-disk", controllers[1:])):
@@ -76,6 +78,7 @@ class Faults:
         long_share: float,
         draw: random.Random,
         emit: Callable[[Entry], None],
+        use_helper: Callable[[], None],
     ) -> None:
         self.farm = farm
         self.client = client
@@ -83,10 +86,12 @@ class Faults:
         self.long_share = long_share
         self.draw = draw
         self.emit = emit
+        self.use_helper = use_helper
         self.nodes = {node.name: node for node in farm.nodes}
         self.lock = threading.Lock()
         self.busy: set[str] = set()
-        self.kinds = [kind for kind in possible_faults(farm) if re.search(only, f"{kind.action} {kind.targets[0]}")]
+        kinds = possible_faults(farm, with_long=long_share > 0)
+        self.kinds = [kind for kind in kinds if re.search(only, f"{kind.action} {kind.targets[0]}")]
         self.order = self._order()
         self.begun = 0
 
@@ -117,6 +122,8 @@ class Faults:
                     for node in self.farm.controllers:
                         stack.enter_context(self._inflicting(node, kind.action))
                     time.sleep(LEASE_SECONDS)
+            elif kind.action in SIGNS:
+                sicken(self.farm, self.client, self.nodes[target], kind.action, seconds, self.use_helper)
             elif target == STORE and kind.action not in ("pause", "cut"):
                 self._strike_store(kind.action, seconds)
             else:

@@ -73,9 +73,15 @@ class Node:
 
     def install(self, path: str, ending: bytes) -> None:
         """Gives it a system file of its own."""
-        own = self.data.with_name(f"{self.name}.{Path(path).name}")
-        own.write_bytes(Path(path).read_bytes() + ending)
-        run(f"mount --bind {own} {path}", *self.inside)
+        self.own(Path(path)).write_bytes(Path(path).read_bytes() + ending)
+        self.cover(Path(path))
+
+    def own(self, path: Path) -> Path:
+        """Where it keeps what covers that path for it alone."""
+        return self.data.with_name(f"{self.name}.{path.name}")
+
+    def cover(self, path: Path) -> None:
+        run(f"mount --bind {self.own(path)} {path}", *self.inside)
 
     def start(self) -> None:
         with self.log.open("ab") as log:

@@ -23,7 +23,7 @@ from check import Checker
 from client import Client, Failed, persist
 from deposed import ask_deposed_leader
 from episodes import Episode, Episodes
-from farm import HOST_FOLDER, Farm
+from farm import HOST_FOLDER, TOOLS, Farm
 from faults import Faults
 from history import Crash, Entry, Traffic, Writer
 from nodes import enter_namespaces
@@ -60,7 +60,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--store", choices=["folder", "s3"], default="folder")
     add("--only", metavar="REGEX", default="", help="inflict only the faults whose names match")
     add("--gap", type=float, default=3, help="the mean seconds before each of the two sources of faults strikes")
-    add("--long-share", type=float, default=0.1, help="the share of faults that outlast a host's lease")
+    add(
+        "--long-share",
+        type=float,
+        default=0.1,
+        help="the share of faults that outlast a host's lease. With 0, no host falls sick",
+    )
     return parser.parse_args()
 
 
@@ -118,6 +123,7 @@ class Recorder:
         if not extras:
             episodes += [*source.hard_to_replay(), source.drawn(), source.private("reference")]
             episodes += Scenario(source.folder, None, None, source.draw).with_each_outcome()
+            episodes += [] if self.options.server else source.helped(TOOLS / "helper")
         self.emit(run_reference(self.client.binary, episodes, self.options.agents, source.folder / "out"))
 
     def batch(self, calm: bool) -> None:
@@ -133,6 +139,11 @@ class Recorder:
             name, source = self.new_work()
             episodes = source.sweeps() if calm else source.draw.sample(source.sweeps(), 1)
             self.finish(Submission(self.client, name, episodes, 1), source, calm)
+
+    def use_helper(self) -> None:
+        name, source = self.new_work()
+        batch = Submission(self.client, name, source.helped(TOOLS / "helper"), 2 * self.options.agents)
+        self.finish(batch, source, calm=False)
 
     def bulk(self) -> None:
         name, source = self.new_work()
@@ -302,7 +313,8 @@ class Recorder:
         trivial = Episodes(self.options.out / "work/faults", 1, 0, draw).trivial().path
         faults = None
         if farm:
-            faults = Faults(farm, self.client, trivial, self.options.only, self.options.long_share, draw, self.emit)
+            only, long_share = self.options.only, self.options.long_share
+            faults = Faults(farm, self.client, trivial, only, long_share, draw, self.emit, self.use_helper)
         for number in range(self.options.rounds + 1):
             if number == 0:
                 self.round(0, None, calm=True)
