@@ -180,6 +180,7 @@ async fn pause_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Clu
 #[serde(deny_unknown_fields)]
 struct Until {
     /// As its start had it.
+    #[param(format = "uint64")]
     until_ns: u64,
 }
 

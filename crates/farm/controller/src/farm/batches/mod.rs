@@ -46,7 +46,7 @@ impl<'a> Batches<'a> {
     pub async fn episode(self, id: &str, index: u32) -> Result<lockstep_episode::Episode> {
         let digest = self.leader.farm().batch(id)?.record.submission.clone();
         let api::Submission { episodes, .. } = self.leader.objects().value(&digest).await?;
-        let beyond = api::ErrorKind::BadInput.because(format!("the index must be below {}", episodes.len()));
+        let beyond = api::ErrorKind::NotFound.because(format!("the index must be below {}", episodes.len()));
         episodes.into_iter().nth(index as usize).ok_or(beyond)
     }
 
