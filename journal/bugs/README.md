@@ -151,6 +151,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [copied-cookie-outlived-sign-out](copied-cookie-outlived-sign-out.md) | A copy of the cookie worked after Sign out | mended |
 | [copies-of-uploads-crowd-out-later-results](copies-of-uploads-crowd-out-later-results.md) | Copies of uploads took the room that later results needed | mended |
 | [copy-between-processes-fails-whole](copy-between-processes-fails-whole.md) | A copy between processes failed whole at a bad page | mended |
+| [copy-misses-a-waiting-services-mounts](copy-misses-a-waiting-services-mounts.md) | `cp` and `results` missed a waiting service's mounts | mended |
 | [copy-of-a-replay-stalls-above-memory-high](copy-of-a-replay-stalls-above-memory-high.md) | A copy of a replay stalled above `memory.high` | mended |
 | [core-changes-the-run](core-changes-the-run.md) | `core` changed the run | mended |
 | [core-that-does-not-fit-destroys-its-cluster](core-that-does-not-fit-destroys-its-cluster.md) | A core that did not fit destroyed its cluster | mended |
@@ -419,6 +420,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [group-on-two-cpus-starves-its-sibling](group-on-two-cpus-starves-its-sibling.md) | A group on two CPUs starved its sibling | mended |
 | [grown-shared-memory-has-no-end](grown-shared-memory-has-no-end.md) | Anonymous shared memory grew with its mapping | mended |
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
+| [guests-of-a-containers-root-were-root](guests-of-a-containers-root-were-root.md) | The guests of a container's root were root | mended |
 | [half-a-fault-line-behind-a-pipe-is-obeyed](half-a-fault-line-behind-a-pipe-is-obeyed.md) | Half a fault line is obeyed if its killed writer was behind a pipe | mended |
 | [half-a-fault-line-behind-a-socket-is-obeyed](half-a-fault-line-behind-a-socket-is-obeyed.md) | Half a fault line was obeyed behind `grep \| tee` or a socket | mended |
 | [half-written-false-assertion-passes](half-written-false-assertion-passes.md) | A half-written false assertion passed | mended |
@@ -857,6 +859,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [refused-fault-is-asked-for-twice](refused-fault-is-asked-for-twice.md) | The drivers' library asked twice for a fault that was refused | mended |
 | [refused-rm-exits-0-during-a-change-of-leader](refused-rm-exits-0-during-a-change-of-leader.md) | A refused `rm` exited 0 during a change of leader | mended |
 | [refused-upgrade-locks-out-both-versions](refused-upgrade-locks-out-both-versions.md) | A refused upgrade locked out both versions | mended |
+| [refused-write-to-a-tmpfs-kills-for-memory](refused-write-to-a-tmpfs-kills-for-memory.md) | A refused write to a tmpfs kills for memory | mended |
 | [registry-gives-a-later-processors-variant](registry-gives-a-later-processors-variant.md) | A registry gave the variant for a later processor | mended |
 | [relaunch-that-never-starts-its-command-passes](relaunch-that-never-starts-its-command-passes.md) | A `relaunch` that never started its command passed | mended |
 | [removal-is-refused-on-a-full-etcd-after-an-upgrade](removal-is-refused-on-a-full-etcd-after-an-upgrade.md) | A removal was refused on a full etcd after an upgrade | mended |
@@ -1212,6 +1215,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [store-lost-during-a-second-move-fails-the-cluster](store-lost-during-a-second-move-fails-the-cluster.md) | A store that is lost during a second move fails the cluster | mended |
 | [store-lost-during-a-second-moves-transfer-loses-the-cluster](store-lost-during-a-second-moves-transfer-loses-the-cluster.md) | A store that is lost during a second move's transfer loses the cluster | mended |
 | [store-that-loses-its-last-second-is-served](store-that-loses-its-last-second-is-served.md) | A store that lost its last second was served | mended |
+| [stored-episode-passes-where-it-was-incomplete](stored-episode-passes-where-it-was-incomplete.md) | A stored episode passed where it had been incomplete | mended |
 | [stored-episode-passes-with-its-driver-killed](stored-episode-passes-with-its-driver-killed.md) | A stored episode passes with its driver killed | mended |
 | [stored-partitions-add-up-after-an-upgrade](stored-partitions-add-up-after-an-upgrade.md) | Stored episodes changed their meaning when partitions began to add up | mended |
 | [stored-trunk-of-a-slow-host-goes-on-serving](stored-trunk-of-a-slow-host-goes-on-serving.md) | A stored trunk of a slow host went on serving | mended |
@@ -1222,6 +1226,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [stuck-starts-stop-all-launches](stuck-starts-stop-all-launches.md) | Starts that were stuck on 128 hosts stopped all launches | mended |
 | [suite-passes-without-a-folder-that-has-a-record-json](suite-passes-without-a-folder-that-has-a-record-json.md) | A suite passed without a folder that had the user's own `record.json` | mended |
 | [suite-with-a-link-to-shared-parts-is-refused](suite-with-a-link-to-shared-parts-is-refused.md) | A suite with a link to shared parts was refused | mended |
+| [sweep-does-not-name-spared](sweep-does-not-name-spared.md) | A sweep or a search did not name `spared` | mended |
 | [sweep-exits-0-with-no-branch-passed](sweep-exits-0-with-no-branch-passed.md) | A sweep exited 0 though no branch had all its faults | mended |
 | [sweep-gets-one-place-whatever-its-priority](sweep-gets-one-place-whatever-its-priority.md) | A sweep got one place, whatever its priority | mended |
 | [sweep-passes-though-no-fault-acted](sweep-passes-though-no-fault-acted.md) | A sweep passed though none of its faults had acted | mended |
