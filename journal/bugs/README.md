@@ -153,6 +153,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [copy-between-processes-fails-whole](copy-between-processes-fails-whole.md) | A copy between processes failed whole at a bad page | mended |
 | [copy-misses-a-waiting-services-mounts](copy-misses-a-waiting-services-mounts.md) | `cp` and `results` missed a waiting service's mounts | mended |
 | [copy-of-a-replay-stalls-above-memory-high](copy-of-a-replay-stalls-above-memory-high.md) | A copy of a replay stalled above `memory.high` | mended |
+| [copy-that-kills-a-holder-of-memory-files-is-killed-too](copy-that-kills-a-holder-of-memory-files-is-killed-too.md) | A copy that kills a holder of memory files is killed too | open |
 | [core-changes-the-run](core-changes-the-run.md) | `core` changed the run | mended |
 | [core-that-does-not-fit-destroys-its-cluster](core-that-does-not-fit-destroys-its-cluster.md) | A core that did not fit destroyed its cluster | mended |
 | [cork-stalls-a-writer-with-a-small-buffer](cork-stalls-a-writer-with-a-small-buffer.md) | A corked writer with a small buffer stalls each time that it fills | mended |
@@ -1032,6 +1033,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [save-or-drain-of-a-full-host-fails-a-paused-cluster](save-or-drain-of-a-full-host-fails-a-paused-cluster.md) | `save` or `drain` of a full host failed a paused cluster | mended |
 | [saving-a-private-mapping-kills-forked-workers](saving-a-private-mapping-kills-forked-workers.md) | Saving a private mapping to its file got forked workers killed for memory | narrowed |
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping got forked workers killed for memory | mended |
+| [scattered-shared-memory-is-slow](scattered-shared-memory-is-slow.md) | Scattered shared memory is slow | open |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |
 | [scripts-shutdown-on-hup-is-incomplete](scripts-shutdown-on-hup-is-incomplete.md) | A script's shutdown on `HUP` was `incomplete` | mended |
 | [sdk-output-by-its-other-name-drops-every-assertion](sdk-output-by-its-other-name-drops-every-assertion.md) | Another name for the file of assertions turned them all off | mended |
