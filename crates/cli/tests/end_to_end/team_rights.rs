@@ -146,6 +146,7 @@ fn each_token_gets_what_the_table_says_from_the_leader_and_from_a_follower() {
                 &cluster
             };
             let words = row[14..].replace("{id}", id).replace("{digest}", digest).replace("{member}", "m");
+            let words = words.replace("{index}", "0");
             let words = Vec::from_iter(words.split('/').map(|word| if word.starts_with('{') { "1" } else { word }));
             let got = match status(&address, token, &words.join("/")) {
                 401 => "?",
