@@ -4,7 +4,7 @@
 unittest, JUnit and `cargo test`; every bare `AssertionError`; every `unwrap()` of a `None`; and every shell driver that ends with `FAILED`. Merging is the worse error,
 as a search deletes all but one run of a group. The same rule has to serve for grouping a night's failures.
 
-**The rule** has two pure halves. `record::last_words` reads output into complaints, each a test, a message and a place. `search::failure::Signature` is what is
+**The rule** has two pure halves. The crate `last-words` reads output into complaints, each a test, a message and a place. `search::failure::Signature` is what is
 left of one without its values, and can be hashed, so grouping takes one pass.
 
 | option | why not |
@@ -16,7 +16,7 @@ left of one without its values, and can be hashed, so grouping takes one pass.
 | Leave out the line's number | Two bare assertions in one file would be one. It is left out only between builds. |
 | Take pytest's summary lines | They are cut to the terminal's width, in another word each time. They serve only under `--tb=no`. |
 
-**Checked on** the output of Go, cargo, pytest, unittest, JUnit 4, the JVM and Node.js, which is kept in `last_words/samples`. Maven, Gradle and JUnit 5's console were not
+**Checked on** the output of Go, cargo, pytest, unittest, JUnit 4, the JVM and Node.js, which is kept in its `samples`. Maven, Gradle and JUnit 5's console were not
 run, and their samples are written from the formats. 3,000 drawn failures of five causes give five groups.
 
 **Cost and limits.** A random word with no digit, quotes or suffix's form still splits a group. So does one cause that is raised in two places. Go does not tell

@@ -1,13 +1,9 @@
 //! A driver's own tests, from the JUnit files among its results and from its output.
 
-use crate::{
-    Complaint,
-    last_words::{self, LastWords, MAX_TESTS, Said},
-    output::Line,
-    seek::Log,
-    signs::shape,
-};
+use crate::{Complaint, output::Line, seek::Log, signs::shape};
 use itertools::Itertools;
+use lockstep_last_words::{self as last_words, LastWords, MAX_TESTS, Said};
+pub use lockstep_last_words::{Case, Status};
 use quick_xml::{
     Reader, XmlVersion,
     events::{BytesStart, Event, attributes::Attribute},
@@ -23,24 +19,6 @@ use std::{
 const BYTES_READ: u64 = 64 << 20;
 const TEXT_BYTES: usize = 16 << 10;
 const MAX_COMPLAINTS: usize = 100;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Case {
-    pub class: Option<String>,
-    pub name: String,
-    pub status: Status,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub enum Status {
-    #[default]
-    Passed,
-    Skipped,
-    /// With all that its JUnit file says of that.
-    Failed(Complaint, String),
-    /// It began, and its runner never said how it ended.
-    Unfinished(Complaint),
-}
 
 /// The members that have output or results in a folder.
 pub fn members(folder: &Path) -> BTreeSet<String> {
@@ -100,9 +78,9 @@ fn in_output(folder: &Path, member: &str) -> io::Result<Said> {
     let mut words = LastWords::default();
     match Log::open(folder, member) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        log => {
-            log?.tail(u64::MAX, BYTES_READ)?.try_for_each(|line| line.map(|line| words.add(&Line::untagged(line))))?
-        }
+        log => log?
+            .tail(u64::MAX, BYTES_READ)?
+            .try_for_each(|line| line.map(|line| Line::untagged(line).add_to(&mut words)))?,
     }
     Ok(words.finish())
 }
@@ -215,7 +193,7 @@ mod tests {
             "test_kv.test_bare | assert False | test_kv.py:7",
             "test_later Skipped",
         ];
-        assert_eq!(shown(include_str!("last_words/samples/pytest.xml")), expected);
+        assert_eq!(shown(include_str!("../../last-words/src/samples/pytest.xml")), expected);
     }
 
     /// These samples are written from the formats, and not taken from runs.

@@ -2,12 +2,12 @@
 
 use crate::{
     Record,
-    last_words::without_event,
     output::Line,
     seek::Log,
     signs::{shape, unreadable},
 };
 use itertools::Itertools;
+use lockstep_last_words::without_event;
 use std::{io, path::Path};
 
 const WRITES_READ: u64 = 256;

@@ -23,7 +23,6 @@ mod focus;
 pub mod hang;
 mod histogram;
 pub mod history;
-mod last_words;
 mod lookups;
 mod notches;
 pub mod output;
@@ -35,13 +34,12 @@ pub mod signs;
 mod timeline;
 mod trail;
 mod unmet;
-pub mod wording;
 
 pub use assertion::{Assertion, AssertionCount, AssertionKind, AssertionTable};
 pub use cause::Cause;
 pub use counts::WarpCounts;
 pub use histogram::Histogram;
-pub use last_words::{Complaint, without_farewells};
+pub use lockstep_last_words::{Complaint, without_farewells, wording};
 pub use lookups::{Lookup, Lookups, holds_modules, module_folder, module_of};
 pub use record::{
     Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record,

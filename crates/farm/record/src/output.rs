@@ -3,6 +3,8 @@
 //! An index is [`INDEX_HEADER`] and then one [`Chunk`] for each write, in order.
 
 use crate::seek::Log;
+use lockstep_last_words::LastWords;
+pub use lockstep_last_words::uncoloured;
 use serde::{Deserialize, Serialize};
 use std::{
     cmp::Reverse,
@@ -71,6 +73,10 @@ pub struct Line {
 }
 
 impl Line {
+    pub(crate) fn add_to(&self, words: &mut LastWords) {
+        words.add(self.at_ns, self.stream == Stream::Stderr, &self.text);
+    }
+
     /// Whether it is a piece of a long line, which goes on in the stream's next.
     pub fn continues(&self) -> bool {
         self.text.len() >= MAX_LINE_BYTES
@@ -86,14 +92,6 @@ impl Line {
         };
         self
     }
-}
-
-/// Text without the sequences that colour it.
-pub fn uncoloured(text: &[u8]) -> String {
-    let text = String::from_utf8_lossy(text);
-    let mut pieces = text.split("\x1b[");
-    let first = pieces.next();
-    first.into_iter().chain(pieces.map(|piece| piece.split_once(char::is_alphabetic).map_or("", |it| it.1))).collect()
 }
 
 /// One member's lines from both streams, in the order written. Files that are still growing give what they have.

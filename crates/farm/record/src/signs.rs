@@ -7,7 +7,6 @@ pub use crate::focus::Focus;
 use crate::{
     Complaint, EventKind, Record, cases,
     focus::Focusing,
-    last_words::LastWords,
     output::{Line, Lines},
 };
 use serde::{Deserialize, Serialize};
@@ -214,8 +213,8 @@ impl Signs {
         end_ns: u64,
         focus: Focus,
     ) -> Self {
-        let mut last_words = LastWords::default();
-        lines().for_each(|line| last_words.add(&line));
+        let mut last_words = lockstep_last_words::LastWords::default();
+        lines().for_each(|line| line.add_to(&mut last_words));
         Self::new(noted(lines, faults_ns, end_ns, focus), last_words.complaints())
     }
 

@@ -5,7 +5,7 @@ use super::{
     ending::{Ending, is_farewell, is_summary},
     traces::place,
 };
-use crate::cases::{Case, Status};
+use crate::{Case, Status};
 use std::collections::{BTreeMap, HashMap};
 
 const MAX_OPEN_PACKAGES: usize = 1000;

@@ -9,14 +9,11 @@ mod go;
 mod runners;
 mod sanitizers;
 mod traces;
+pub mod wording;
 mod wrappers;
 
 pub use ending::without_farewells;
 
-use crate::{
-    cases::{Case, Status},
-    output::{Line, Stream},
-};
 use ending::Ending;
 use go::{Go, Read};
 use itertools::Itertools;
@@ -25,8 +22,8 @@ use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 /// A crash's message and its stack trace come within this time.
 const LAST_BURST_NS: u64 = 1_000_000_000;
-pub(crate) const BYTES_KEPT: usize = 1000;
-pub(crate) const MAX_TESTS: usize = 100_000;
+pub const BYTES_KEPT: usize = 1000;
+pub const MAX_TESTS: usize = 100_000;
 /// A program that exits flushes its buffers within this time.
 const FLUSH_NS: u64 = 10_000_000;
 
@@ -45,13 +42,31 @@ pub struct Complaint {
 }
 
 impl Complaint {
-    pub(crate) fn new(message: String, place: Option<String>) -> Self {
+    pub fn new(message: String, place: Option<String>) -> Self {
         Self { message, place, ..Self::default() }
     }
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Case {
+    pub class: Option<String>,
+    pub name: String,
+    pub status: Status,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Status {
+    #[default]
+    Passed,
+    Skipped,
+    /// With all that its JUnit file says of that.
+    Failed(Complaint, String),
+    /// It began, and its runner never said how it ended.
+    Unfinished(Complaint),
+}
+
 #[derive(Default)]
-pub(crate) struct LastWords {
+pub struct LastWords {
     go: Go,
     runners: Runners,
     ending: Ending,
@@ -67,7 +82,7 @@ pub(crate) struct LastWords {
 }
 
 /// All that some output says.
-pub(crate) struct Said {
+pub struct Said {
     /// Each run of a test that `go test` names.
     pub go_cases: Vec<Case>,
     /// Other runners name only those that failed.
@@ -92,8 +107,16 @@ struct GoEvent {
     output_type: Option<IgnoredAny>,
 }
 
+/// Text without the sequences that colour it.
+pub fn uncoloured(text: &[u8]) -> String {
+    let text = String::from_utf8_lossy(text);
+    let mut pieces = text.split("\x1b[");
+    let first = pieces.next();
+    first.into_iter().chain(pieces.map(|piece| piece.split_once(char::is_alphabetic).map_or("", |it| it.1))).collect()
+}
+
 fn plain(text: &[u8]) -> String {
-    crate::output::uncoloured(text[..text.len().min(BYTES_KEPT)].trim_ascii_end())
+    uncoloured(text[..text.len().min(BYTES_KEPT)].trim_ascii_end())
 }
 
 fn go_event(line: &[u8]) -> Option<GoEvent> {
@@ -103,12 +126,12 @@ fn go_event(line: &[u8]) -> Option<GoEvent> {
 }
 
 /// A line as its program printed it.
-pub(crate) fn without_event(line: &[u8]) -> String {
+pub fn without_event(line: &[u8]) -> String {
     go_event(line).map_or_else(|| plain(line), |event| plain(event.output.as_bytes()))
 }
 
 /// Why a test failed, by the message and the text that a JUnit file has for it.
-pub(crate) fn of_case(message: &str, text: &str) -> Complaint {
+pub fn of_case(message: &str, text: &str) -> Complaint {
     // The text is what its runner would have printed after one of these lines.
     let read = |opening: &str| {
         let mut words = LastWords::default();
@@ -124,20 +147,19 @@ pub(crate) fn of_case(message: &str, text: &str) -> Complaint {
 }
 
 impl LastWords {
-    pub fn add(&mut self, line: &Line) {
-        self.before_flush
-            .take_if(|(at_ns, _)| line.stream == Stream::Stderr || line.at_ns.saturating_sub(*at_ns) > FLUSH_NS);
-        if line.stream == Stream::Stderr
-            && line.text.split(|byte| *byte == b' ').next().is_some_and(|it| it.ends_with(b":"))
-            && !ending::is_aside(&plain(&line.text))
+    pub fn add(&mut self, at_ns: u64, is_stderr: bool, line: &[u8]) {
+        self.before_flush.take_if(|(since_ns, _)| is_stderr || at_ns.saturating_sub(*since_ns) > FLUSH_NS);
+        if is_stderr
+            && line.split(|byte| *byte == b' ').next().is_some_and(|it| it.ends_with(b":"))
+            && !ending::is_aside(&plain(line))
         {
-            self.before_flush = Some((line.at_ns, plain(&line.text)));
+            self.before_flush = Some((at_ns, plain(line)));
         }
-        let Some(GoEvent { package, test, output, output_type, .. }) = go_event(&line.text) else {
-            return self.add_text(line.at_ns, &None, &line.text);
+        let Some(GoEvent { package, test, output, output_type, .. }) = go_event(line) else {
+            return self.add_text(at_ns, &None, line);
         };
         test.into_iter().for_each(|test| self.go.turn_to(&package, &test, output_type.is_some()));
-        self.add_text(line.at_ns, &package, output.as_bytes());
+        self.add_text(at_ns, &package, output.as_bytes());
     }
 
     fn add_text(&mut self, at_ns: u64, package: &Option<String>, whole: &[u8]) {
