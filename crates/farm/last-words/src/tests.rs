@@ -1,11 +1,10 @@
 use super::*;
-use crate::output::Stream;
 use proptest::{collection::vec, prelude::*, sample::select};
 
 /// Each as `TEST | MESSAGE | PLACE`, without what it lacks.
 fn read_timed<'a>(lines: impl IntoIterator<Item = (u64, &'a str)>) -> Vec<String> {
     let mut last = LastWords::default();
-    lines.into_iter().for_each(|(at_ns, text)| last.add(&Line { at_ns, stream: Stream::Stderr, text: text.into() }));
+    lines.into_iter().for_each(|(at_ns, text)| last.add(at_ns, true, text.as_bytes()));
     let show =
         |Complaint { test, message, place, .. }| Vec::from_iter([test, Some(message), place].into_iter().flatten());
     last.complaints().into_iter().map(|complaint| show(complaint).join(" | ")).collect()
@@ -313,8 +312,8 @@ fn a_place_in_python_is_the_programs_own() {
 #[test]
 fn what_c_flushes_as_it_exits_hides_no_complaint() {
     let mut last = LastWords::default();
-    for (stream, text) in [(Stream::Stderr, "driver: lost a write"), (Stream::Stdout, "checking")] {
-        last.add(&Line { at_ns: 0, stream, text: text.into() });
+    for (is_stderr, text) in [(true, "driver: lost a write"), (false, "checking")] {
+        last.add(0, is_stderr, text.as_bytes());
     }
     assert_eq!(last.complaints()[0].message, "driver: lost a write ... checking");
 }
@@ -355,8 +354,8 @@ proptest! {
 fn a_warning_is_no_part_of_a_cause() {
     let cause = |aside: &str| {
         let mut words = LastWords::default();
-        words.add(&Line { at_ns: 0, stream: Stream::Stderr, text: aside.into() });
-        words.add(&Line { at_ns: 0, stream: Stream::Stdout, text: "lost 3 writes".into() });
+        words.add(0, true, aside.as_bytes());
+        words.add(0, false, b"lost 3 writes");
         words.complaints().remove(0).message
     };
     for aside in
@@ -516,9 +515,8 @@ fn a_pool_of_threads_crowds_out_no_other_panic() {
 fn a_go_test_that_prints_pass_or_fail_ends_no_package() {
     let statuses = |output: &str| {
         let mut words = LastWords::default();
-        output.lines().for_each(|text| words.add(&Line { at_ns: 0, stream: Stream::Stdout, text: text.into() }));
-        let show =
-            |it: crate::cases::Case| format!("{} {:?}", it.name, it.status).split('(').next().unwrap().to_owned();
+        output.lines().for_each(|text| words.add(0, false, text.as_bytes()));
+        let show = |it: Case| format!("{} {:?}", it.name, it.status).split('(').next().unwrap().to_owned();
         Vec::from_iter(words.finish().go_cases.into_iter().map(show))
     };
     let cases: [(_, &[&str]); 4] = [
