@@ -1,4 +1,4 @@
-//! The tables `[kubernetes]` and `[test]`. Making members of them is another crate's job.
+//! The table `[kubernetes]`. Making members of it is another crate's job.
 
 use super::{
     compose::ForkAt,
@@ -6,6 +6,7 @@ use super::{
     include::Sources,
     members,
     syntax::{EpisodeFile, MemberTable},
+    test::TestTable,
     values::{At, OneOrMany, Size, Word},
     vars::Vars,
 };
@@ -83,30 +84,6 @@ struct StepTable {
     /// With `helm`, single values, as with its --set.
     #[serde(default)]
     set: BTreeMap<String, Word>,
-}
-
-/// The verdict member of a Kubernetes cluster. It runs in a copy of this file's folder, with kubectl and helm.
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct TestTable {
-    /// The program and its arguments.
-    command: At<Vec<String>>,
-    /// Environment variables.
-    #[serde(default)]
-    env: BTreeMap<String, String>,
-    /// Further files and folders for it to see in their places: those that git ignores, and those outside the folder.
-    #[serde(default)]
-    inputs: Vec<At<PathBuf>>,
-    /// These keys mean what they do for any member.
-    image: Option<At<PathBuf>>,
-    #[serde(default)]
-    files: BTreeMap<String, At<PathBuf>>,
-    /// Files or folders to collect when the episode ends. They may be relative to its folder.
-    #[serde(default)]
-    results: Vec<String>,
-    cpus: Option<u16>,
-    memory: Option<Size>,
-    disk: Option<Size>,
 }
 
 /// What the two tables say, with variables filled in. Every path is real and absolute.
@@ -228,30 +205,6 @@ impl Reading<'_> {
         })
     }
 
-    fn test(&mut self, table: &At<TestTable>) -> Result<Member, Problem> {
-        if table.command.is_empty() {
-            return Err(Invalid::new("command", "`command` is empty", "name the program that tests the cluster"))
-                .within(table);
-        }
-        let TestTable { image, files, results, cpus, memory, disk, .. } = &**table;
-        let member = MemberTable {
-            image: image.clone(),
-            files: files.clone(),
-            results: results.clone(),
-            cpus: *cpus,
-            memory: *memory,
-            disk: *disk,
-            verdict: true,
-            ..MemberTable::default()
-        };
-        let env = table.env.iter().map(|(name, value)| Ok((name.clone(), self.vars.fill(value)?)));
-        Ok(Member {
-            env: env.collect::<Result<_, _>>().within(table)?,
-            command: self.words(&table.command).within(table)?,
-            ..members::shared_settings(&member, None, self.vars, self.sources, self.measured)?
-        })
-    }
-
     fn step(&self, step: &At<StepTable>) -> Result<InstallStep, Problem> {
         let refuse = |message: &str, help: &str| Problem::new(Some(step.span()), message, help);
         let fill = |text: &String| self.vars.fill(text).within(step);
@@ -302,7 +255,7 @@ impl Reading<'_> {
             .map_err(|_| Problem::new(Some(count.span()), message, "use a whole number, or a variable that has one"))
     }
 
-    fn words(&self, words: &[String]) -> Result<Vec<String>, Invalid> {
+    pub fn words(&self, words: &[String]) -> Result<Vec<String>, Invalid> {
         words.iter().map(|word| self.vars.fill(word)).collect()
     }
 

@@ -9,6 +9,7 @@ mod kubernetes;
 mod members;
 mod sweep;
 mod syntax;
+mod test;
 mod values;
 mod vars;
 mod write;

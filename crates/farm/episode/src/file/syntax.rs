@@ -1,7 +1,8 @@
 //! An episode file as written. The comments here are the descriptions in its JSON Schema.
 
 use super::compose::ForkAt;
-use super::kubernetes::{KubernetesTable, TestTable};
+use super::kubernetes::KubernetesTable;
+use super::test::TestTable;
 use super::values::{At, Date, Duration, Listed, OneOrMany, Size, Word};
 use crate::{
     Computing, Service, SweepAction,
