@@ -2,7 +2,8 @@
 
 use crate::{Flags, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{Client, HostState, Outcome, Submission};
+use lockstep_api::{HostState, Outcome, Submission};
+use lockstep_client::Client;
 use lockstep_episode::{Episode, Member, Warp};
 use mock_farm::agent::PROBE;
 use std::time::{Duration, Instant};

@@ -9,7 +9,8 @@ mod nodes;
 use axum::body::Bytes;
 use bucket::Bucket;
 use clap::Parser;
-use lockstep_api::{BatchState, Client};
+use lockstep_api::BatchState;
+use lockstep_client::Client;
 use mock_farm::{Result, agent::Fleet};
 use nodes::Launcher;
 use std::{

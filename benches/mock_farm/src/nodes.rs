@@ -1,7 +1,7 @@
 //! The real processes of a farm that is measured.
 
 use crate::{Flags, Result};
-use lockstep_api::Client;
+use lockstep_client::Client;
 use procfs::process::Process;
 use std::{
     net::{Ipv4Addr, TcpListener},

@@ -11,7 +11,11 @@ use std::{
 
 /// Reads the command line, or ends the process.
 pub fn parse<Cli: clap::Parser>() -> Cli {
-    let error = match Cli::try_parse() {
+    let mut command = crate::help::with_headings(Cli::command());
+    let matches = command.try_get_matches_from_mut(std::env::args_os());
+    let parsed =
+        matches.and_then(|matches| Cli::from_arg_matches(&matches).map_err(|error| error.format(&mut command)));
+    let error = match parsed {
         Ok(cli) => return cli,
         Err(help) if !help.use_stderr() => help.exit(),
         Err(error) => error,

@@ -4,7 +4,9 @@ use crate::{
     exit::{Exit, Result},
     print::Printer,
 };
-use lockstep_api::{Client, Error, upload::Shelf};
+use lockstep_api::Error;
+use lockstep_client::Client;
+use lockstep_packing::upload::Shelf;
 use std::{collections::BTreeSet, sync::Mutex};
 
 #[derive(Clone, clap::Args)]

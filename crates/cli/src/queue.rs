@@ -6,7 +6,8 @@ use crate::{
     print::Printer,
 };
 use itertools::Itertools;
-use lockstep_api::{Batch, BatchState, Client, DrainRequest, ErrorKind, Host, HostState, text::whole_seconds, word};
+use lockstep_api::{Batch, BatchState, DrainRequest, ErrorKind, Host, HostState, text::whole_seconds, word};
+use lockstep_client::Client;
 use lockstep_episode::units;
 use std::time::Duration;
 

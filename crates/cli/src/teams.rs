@@ -7,10 +7,11 @@ use crate::{
 };
 use itertools::Itertools;
 use lockstep_api::{
-    Client, Team,
+    Team,
     team::{self, Grant, Right, Share, TeamStatus, Token},
     word,
 };
+use lockstep_client::Client;
 use lockstep_episode::units;
 use serde::{Deserialize, de::value};
 

@@ -3,12 +3,13 @@
 use std::{fs, io};
 use walkdir::WalkDir;
 
-const SOURCES: [&str; 15] = [
+const SOURCES: [&str; 16] = [
     "../../guest",
     "../barrier/src",
     "../modes/src",
     "../oci/src",
     "../sandbox/src/trees.rs",
+    "../world/src",
     "src/base.rs",
     "src/files.rs",
     "src/stand_ins.rs",

@@ -6,10 +6,11 @@ mod parts;
 use axum::body::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use lockstep_api::{
-    Client, ClusterId, Position,
+    ClusterId, Position,
     link::{self, Agent, HEARTBEAT, Load, PartLoad, PartState, SILENCE, ToAgent, ToController},
     socket::Message,
 };
+use lockstep_client::Client;
 use parking_lot::Mutex;
 use parts::Part;
 use std::{

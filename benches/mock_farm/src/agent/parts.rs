@@ -9,13 +9,14 @@ use futures_util::{
     stream,
 };
 use lockstep_api::{
-    Client, ClusterId, ErrorKind, Object, Outcome, Record, Result,
+    ClusterId, ErrorKind, Object, Outcome, Record, Result,
     link::{
         Answer, Command, HEARTBEAT, LaunchSpec, PartMember, PartState, PartStatus, Request, Target, ToController,
         Upload, compress_output, part_of,
     },
     moving::Standing,
 };
+use lockstep_client::Client;
 use std::{
     sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
     time::Duration,

@@ -1,7 +1,8 @@
 //! One mock agent as a program of its own. It needs no namespaces, so it can be a member of an episode.
 
 use clap::Parser;
-use lockstep_api::{Client, link::Agent};
+use lockstep_api::link::Agent;
+use lockstep_client::Client;
 use mock_farm::{Result, agent::Fleet};
 use std::{
     net::{SocketAddr, TcpListener},

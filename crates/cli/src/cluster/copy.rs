@@ -4,9 +4,9 @@ use super::landing::{self, Landing};
 use crate::{
     connection::Connection,
     exit::{Failure, Result},
+    folder::draft::rename_if_free,
     interrupt::Interrupt,
     print::Printer,
-    run::rename_if_free,
 };
 use futures_util::{TryFutureExt, stream};
 use lockstep_api::{ByteStream, ClusterId};

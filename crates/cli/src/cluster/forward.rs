@@ -8,7 +8,8 @@ use crate::{
 };
 use futures_util::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use lockstep_api::{Client, ClusterId, ErrorKind, socket::Frame};
+use lockstep_api::{ClusterId, ErrorKind, socket::Frame};
+use lockstep_client::Client;
 use rustix::net::sockopt;
 use std::{
     collections::HashMap,

@@ -6,7 +6,8 @@ use crate::{
     interrupt::Interrupt,
     print::Printer,
 };
-use lockstep_api::{Client, ClusterId};
+use lockstep_api::ClusterId;
+use lockstep_client::Client;
 use std::{ffi::OsString, ops::Range, time::Duration};
 
 /// A caller that dies stops warps for at most this long.

@@ -14,12 +14,13 @@ mod start;
 use crate::{
     connection::Connection,
     exit::{Exit, Result},
+    load::Overrides,
     print::{self, Printer},
-    run::Overrides,
 };
 use clap::value_parser;
 use futures_util::{StreamExt, TryFutureExt, stream};
-use lockstep_api::{Client, Cluster, ClusterId, ClusterState, ErrorKind, ForkRequest, Owner};
+use lockstep_api::{Cluster, ClusterId, ClusterState, ErrorKind, ForkRequest, Owner};
+use lockstep_client::Client;
 use lockstep_episode::units;
 use std::path::PathBuf;
 

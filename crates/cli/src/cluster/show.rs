@@ -6,7 +6,8 @@ use crate::{
 };
 use futures_util::TryStreamExt;
 use itertools::Itertools;
-use lockstep_api::{Client, Cluster, ClusterId, pipe::write_json_line, word};
+use lockstep_api::{Cluster, ClusterId, pipe::write_json_line, word};
+use lockstep_client::Client;
 use lockstep_episode::units;
 use std::io::{self, BufWriter, Write};
 

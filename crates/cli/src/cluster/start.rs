@@ -3,11 +3,13 @@
 use crate::{
     connection::Connection,
     exit::{Failure, Result},
+    folder::written,
+    load::Overrides,
     print::Printer,
-    run::{Overrides, written},
 };
-use lockstep_api::{Cluster, ErrorKind, Owner, StartRequest, saved::is_saved_cluster};
+use lockstep_api::{Cluster, ErrorKind, Owner, StartRequest};
 use lockstep_episode::Programs;
+use lockstep_packing::saved::is_saved_cluster;
 use std::path::Path;
 
 pub struct Terms {
@@ -30,7 +32,7 @@ pub async fn start(
         if !episode.branches.is_empty() && !printer.json {
             printer.notice("this is the episode's trunk, with no branch's faults; --branch NAME starts a branch");
         }
-        crate::run::toolchain::compare_with_shell(std::slice::from_ref(&episode), printer);
+        crate::load::toolchain::compare_with_shell(std::slice::from_ref(&episode), printer);
         printer.left_out(&written::left_out_by(&client, []).upload(std::slice::from_mut(&mut episode)).await?);
         return Ok(client.start(&StartRequest { episode, snapshots: Vec::new(), until_ns, owner, fresh }).await?);
     }

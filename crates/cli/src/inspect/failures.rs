@@ -3,8 +3,8 @@
 use crate::{
     connection::Connection,
     exit::{Failure, Result},
+    folder::ResultFolder,
     print::{Printer, counted, harmless, table},
-    run::ResultFolder,
 };
 use indicatif::HumanCount;
 use itertools::Itertools;

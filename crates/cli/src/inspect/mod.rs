@@ -13,11 +13,12 @@ pub use picture::page_of_findings;
 use crate::{
     connection::Connection,
     exit::{Exit, Failure, Result},
+    folder::ResultFolder,
     print::Printer,
-    run::ResultFolder,
 };
 use itertools::Itertools;
-use lockstep_api::{Client, ClusterId, ErrorKind, Outcome, Record, Report};
+use lockstep_api::{ClusterId, ErrorKind, Outcome, Record, Report};
+use lockstep_client::Client;
 use std::path::Path;
 
 #[derive(clap::Subcommand)]

@@ -8,8 +8,8 @@ use super::{
 use crate::{
     connection::Connection,
     exit::{Exit, Failure, Result},
+    folder::ResultFolder,
     print::Printer,
-    run::ResultFolder,
 };
 use lockstep_api::{LogQuery, Record, SearchStatus};
 use serde::Serialize;

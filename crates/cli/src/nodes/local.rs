@@ -1,7 +1,8 @@
 //! A farm on this machine: a controller in this process, and a process for each agent.
 
 use futures_util::future::select_all;
-use lockstep_api::{Client, ErrorKind, Result};
+use lockstep_api::{ErrorKind, Result};
+use lockstep_client::Client;
 use lockstep_controller::Config;
 use lockstep_sandbox::{LEAST_OPEN_FILES, MemoryFile};
 use parking_lot::Mutex;

@@ -1,7 +1,8 @@
 //! A farm for the length of one command. Nobody else will make room on its disk.
 
 use super::local::{Agents, Starting};
-use lockstep_api::{Client, ClusterId, Error, ErrorKind, Result, Space, link::LEAST_DISK_BYTES};
+use lockstep_api::{ClusterId, Error, ErrorKind, Result, Space, link::LEAST_DISK_BYTES};
+use lockstep_client::Client;
 use lockstep_controller::{Config, DiskSharing, Objects};
 use std::{fs::Permissions, net::Ipv4Addr, os::unix::fs::PermissionsExt, path::PathBuf, time::Duration};
 use tempfile::TempDir;

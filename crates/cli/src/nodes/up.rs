@@ -11,7 +11,7 @@ use crate::{
     exit::{Exit, Failure, Result},
     print::{Printer, shell_word},
 };
-use lockstep_api::Client;
+use lockstep_client::Client;
 use lockstep_controller::{Config, DiskSharing, Earlier, FILES, Identity, Lasting, Objects, Page, make_folder};
 use std::{
     fs,

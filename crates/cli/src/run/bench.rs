@@ -2,7 +2,7 @@
 //!
 //! Each round is a whole `lockstep run` process, so its start-up, its results and their removal are all on the clock.
 
-use super::{Overrides, plan};
+use crate::load::{self, Overrides};
 use crate::{
     exit::{Exit, Failure, Result},
     interrupt::Interrupt,
@@ -100,7 +100,7 @@ struct Measured {
 impl Bench {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let files = Vec::from_iter(self.files.iter().cloned().map(Into::into));
-        plan::read_all(&files, &Overrides::default(), Programs::OnTheFarm)?;
+        load::read_all(&files, &Overrides::default(), Programs::OnTheFarm)?;
         let binaries: Vec<_> = [std::env::current_exe()?].into_iter().chain(self.against.clone()).collect();
         let mut interrupt = Interrupt::catch()?;
         let mut exit = Exit::PASSED;

@@ -17,7 +17,8 @@ use crate::{
 };
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::maybe_done};
 use itertools::Itertools;
-use lockstep_api::{Batch, Client, ClusterId, ErrorKind, FailureGroup, Outcome, Report, Verdict, word};
+use lockstep_api::{Batch, ClusterId, ErrorKind, FailureGroup, Outcome, Report, Verdict, word};
+use lockstep_client::Client;
 use lockstep_episode::Episode;
 use std::{collections::HashSet, pin::pin, time::Duration};
 use tokio::sync::Notify;

@@ -1,10 +1,10 @@
 //! The folder that a command writes its results in, and which folder in it each episode gets.
 
-use super::{
+use crate::exit::{Exit, Failure, Result};
+use crate::folder::{
     ResultFolder,
     draft::{self, Draft},
 };
-use crate::exit::{Exit, Failure, Result};
 use lockstep_episode::{Episode, folder_name};
 use std::{
     cell::RefCell,
@@ -52,7 +52,7 @@ impl Destination {
         let is_spelled_out =
             episode.is_derived() || episode.sources_mut().any(|source| source.packed_digest().is_some());
         // A pipe has no real path.
-        let file = file.canonicalize().ok().filter(|file| is_spelled_out || file.ends_with(super::folder::BRANCH));
+        let file = file.canonicalize().ok().filter(|file| is_spelled_out || file.ends_with(crate::folder::BRANCH));
         let Some(folder) = file.and_then(|file| ResultFolder::at(file.parent()?.to_owned())) else {
             return Ok(episode);
         };

@@ -1,6 +1,7 @@
 //! Links to a farm's page.
 
-use lockstep_api::{Batch, Client, ClusterId};
+use lockstep_api::{Batch, ClusterId};
+use lockstep_client::Client;
 use lockstep_page::links;
 
 pub struct Links {

@@ -5,37 +5,27 @@ mod bench;
 mod capture;
 mod collect;
 mod destination;
-mod draft;
-mod folder;
 mod gaps;
-mod images;
-mod inputs;
 mod junit;
 mod links;
-mod listing;
 mod place;
-mod plan;
 mod progress;
 mod replay;
 mod save;
 mod search;
 mod summary;
-pub mod toolchain;
 mod uploads;
 mod whole_plans;
 mod why;
-pub mod written;
 
-pub use draft::rename_if_free;
-pub use folder::ResultFolder;
-pub use inputs::Inputs;
 pub use junit::write_error as write_junit_error;
-pub use plan::Overrides;
 
 use crate::{
     connection::Connection,
     exit::{Exit, Result},
+    folder::{self, written},
     interrupt::Interrupt,
+    load::{self, Inputs, Overrides, toolchain},
     print::Printer,
 };
 use clap::{
@@ -210,7 +200,7 @@ impl Run {
         let overrides = self.overrides.keeping_fork(!fresh);
         let destination = &Destination::at(self.results.out.clone());
         let (repeat, numbered) = (self.repeat.unwrap_or(1), self.repeat.is_some());
-        let episodes = files.iter().zip(plan::load_all(&files, &overrides, self.place.programs()).await?);
+        let episodes = files.iter().zip(load::load_all(&files, &overrides, self.place.programs()).await?);
         let episodes = &episodes
             .map(|(file, episode)| destination.spare_file(&file.path, episode, numbered))
             .collect::<Result<Vec<_>>>()?;

@@ -8,7 +8,8 @@ use crate::{
 };
 use clap::value_parser;
 use futures_util::TryFutureExt;
-use lockstep_api::{Batch, Client, Owner, Submission};
+use lockstep_api::{Batch, Owner, Submission};
+use lockstep_client::Client;
 use lockstep_episode::{Episode, Programs};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -30,7 +31,7 @@ pub struct Place {
     #[arg(long)]
     pub detach: bool,
     /// Note what the batch is of, as in commit=SHA. May be repeated
-    #[arg(long, value_name = "NAME=VALUE", value_parser = super::plan::name_and_value)]
+    #[arg(long, value_name = "NAME=VALUE", value_parser = crate::load::name_and_value)]
     label: Vec<(String, String)>,
     /// Of a team's batches, those with the highest get its places first [default: 0]
     #[arg(long, value_name = "N", allow_negative_numbers = true)]

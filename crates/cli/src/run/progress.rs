@@ -2,7 +2,8 @@
 
 use crate::print::nanoseconds;
 use indicatif::{ProgressBar, ProgressStyle};
-use lockstep_api::{Batch, Client};
+use lockstep_api::Batch;
+use lockstep_client::Client;
 use std::{
     io::{self, Write},
     time::Duration,

@@ -5,8 +5,8 @@ use super::{
     destination::Destination,
     junit::Cases,
     place::{submit, temporary_farm},
-    plan::Tracing,
 };
+use crate::load::Tracing;
 use crate::{
     cluster::Ownership,
     cluster::{check_reached, show},
@@ -20,7 +20,8 @@ use crate::{
 use clap::value_parser;
 use futures_util::TryFutureExt;
 use futures_util::{StreamExt, TryStreamExt, future::OptionFuture, stream};
-use lockstep_api::{Client, StartRequest, Submission};
+use lockstep_api::{StartRequest, Submission};
+use lockstep_client::Client;
 use lockstep_episode::{Episode, units};
 use std::{collections::HashSet, path::PathBuf};
 

@@ -1,16 +1,15 @@
 //! Fetches all that one run left, and gives it a folder.
 
 use super::{
-    ResultFolder, capture,
+    capture,
     destination::Destination,
-    draft::Draft,
-    folder::WARPS,
-    listing,
     uploads::{Lack, Uploads},
 };
 use crate::exit::{Failure, Result};
+use crate::folder::{ResultFolder, WARPS, draft::Draft, listing};
 use futures_util::TryStreamExt;
-use lockstep_api::{Client, ClusterId, ErrorKind, Outcome, Record, Report, pipe::write_json_line};
+use lockstep_api::{ClusterId, ErrorKind, Outcome, Record, Report, pipe::write_json_line};
+use lockstep_client::Client;
 use std::{
     fs::File,
     io::{BufWriter, Write},

@@ -1,6 +1,6 @@
 //! What `run` says about each episode, and at the end.
 
-use super::{ResultFolder, folder::BRANCH};
+use crate::folder::{BRANCH, ResultFolder};
 use crate::{
     exit::{Exit, Result},
     inspect::table_of_failures,

@@ -1,9 +1,11 @@
 //! Gives each folder of results the files and images that its episode names. Folders share a copy only beside a [spare](spares).
 
-use super::draft::Draft;
 use crate::exit::{Failure, Result};
-use lockstep_api::{Client, ErrorKind, Space, results, spares, upload::Archive};
+use crate::folder::draft::Draft;
+use lockstep_api::{ErrorKind, Space};
+use lockstep_client::Client;
 use lockstep_episode::Source;
+use lockstep_packing::{results, spares, upload::Archive};
 use lockstep_record::recording::EPISODE_FILE;
 use std::{
     cell::{Cell, RefCell},

@@ -4,8 +4,10 @@
 
 use crate::exit::Result;
 use futures_util::StreamExt;
-use lockstep_api::{Batch, Client, ClusterId, ErrorKind, WholePlan, results};
+use lockstep_api::{Batch, ClusterId, ErrorKind, WholePlan};
+use lockstep_client::Client;
 use lockstep_episode::Episode;
+use lockstep_packing::results;
 use std::{
     collections::{HashMap, hash_map::Entry},
     path::Path,

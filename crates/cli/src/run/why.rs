@@ -9,7 +9,8 @@ use crate::{
     print::{Printer, counted},
 };
 use futures_util::{TryFutureExt, TryStreamExt};
-use lockstep_api::{Cause, Client, ErrorKind, FailureKind, KeepPasses, Outcome, Submission, Verdict, word};
+use lockstep_api::{Cause, ErrorKind, FailureKind, KeepPasses, Outcome, Submission, Verdict, word};
+use lockstep_client::Client;
 use lockstep_episode::Episode;
 use lockstep_search::{
     failure::{alike, is_muted_by},

@@ -6,8 +6,8 @@ mod services;
 use crate::{
     Cli,
     exit::{Exit, Failure, Result},
+    load::{Inputs, Overrides},
     print::{Printer, nanoseconds},
-    run::{Inputs, Overrides},
 };
 use clap::CommandFactory;
 use itertools::Itertools;

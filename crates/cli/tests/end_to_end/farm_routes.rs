@@ -5,7 +5,8 @@ use crate::support::{
     nodes::{Nodes, TOKEN, leaver, napper, spawn},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{Client, ErrorKind, Object};
+use lockstep_api::{ErrorKind, Object};
+use lockstep_client::Client;
 use serde_json::Value;
 
 const ON_S3: &[&str] = &["--data", "data", "--objects", "s3://farm/prefix"];

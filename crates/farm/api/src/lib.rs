@@ -1,13 +1,13 @@
-//! The farm's HTTP API: what callers, controllers and agents say to each other, and a client.
+//! The farm's HTTP API: what callers, controllers and agents say to each other.
 
 mod batch;
 pub mod catalog;
-mod client;
 mod cluster;
 mod conclusion;
 mod error;
 mod failure;
 mod host;
+mod http;
 pub mod link;
 mod lock;
 mod log;
@@ -17,25 +17,17 @@ pub mod pipe;
 pub mod portions;
 mod position;
 mod report;
-pub mod results;
-pub mod saved;
 pub mod seal;
 mod search;
 pub mod socket;
 mod space;
-pub mod spares;
 pub mod swarm;
 pub mod team;
 pub mod text;
 pub mod tls;
-pub mod upload;
 
 pub use batch::{
     BATCH_STAMP, Batch, BatchState, Canceller, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine, check_labels,
-};
-pub use client::{
-    AGENT_HEADER, ByteStream, CLAIM_HEADER, Client, IDLE_CONNECTION_LIFE, LEADERLESS_HEADER, LIFELINE_HEADER,
-    LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, MOMENT_HEADER, Movement, REQUEST_HEADER, TRY_HEADER, json_lines,
 };
 pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,
@@ -45,6 +37,10 @@ pub use conclusion::{BatchConclusion, BatchResult};
 pub use error::{Error, ErrorKind, Result};
 pub use failure::{FailureGroup, Resemblance};
 pub use host::{DrainRequest, Host, HostState};
+pub use http::{
+    AGENT_HEADER, CLAIM_HEADER, IDLE_CONNECTION_LIFE, LEADERLESS_HEADER, LIFELINE_HEADER, LOSS_ALLOWED_HEADER,
+    LOST_MEMBERS_HEADER, MOMENT_HEADER, REQUEST_HEADER, TRY_HEADER,
+};
 pub use lock::lock_or_give_up;
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
 pub use log::{GivenLines, LogLine, LogQuery, check_output_was_kept};
@@ -58,6 +54,8 @@ pub use search::{
 pub use space::Space;
 pub use team::Team;
 
+pub type ByteStream = futures_util::stream::BoxStream<'static, std::io::Result<bytes::Bytes>>;
+
 /// What [`is_name`] allows, in words.
 pub const NAME_RULE: &str = "1 to 100 letters, digits, dots, dashes and underscores, starting with a letter or digit";
 
@@ -65,6 +63,11 @@ pub const NAME_RULE: &str = "1 to 100 letters, digits, dots, dashes and undersco
 pub fn is_name(text: &str) -> bool {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
     text.len() <= 100 && text.starts_with(|first: char| first.is_ascii_alphanumeric()) && text.bytes().all(is_allowed)
+}
+
+/// Whether this could be a digest, and so is safe as a file name.
+pub fn is_digest(text: &str) -> bool {
+    text.len() == 64 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
 }
 
 /// A fresh secret or identifier: 128 random bits in hexadecimal.

@@ -1,6 +1,6 @@
 //! The objects that agents and callers move themselves, and the routes by which they can avoid the leader.
 
-use crate::{ClusterId, Error, ErrorKind, Result, link::Upload, seal, upload};
+use crate::{ClusterId, Error, ErrorKind, Result, is_digest, link::Upload, seal};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -48,7 +48,7 @@ impl Object {
                 Self::Part { cluster: cluster.parse().ok()?, kind, part: part.parse().ok()? }
             }
             ["v1", "snapshots", name] if crate::is_name(name) => Self::Snapshot(name.to_owned()),
-            ["v1", "files", digest] if upload::is_digest(digest) => Self::File(digest.to_owned()),
+            ["v1", "files", digest] if is_digest(digest) => Self::File(digest.to_owned()),
             _ => return None,
         };
         Some(object).filter(|object| object.key() == key)

@@ -3,6 +3,7 @@
 use lockstep_device::{ClusterPage, Device, Mapped, Phase, Yield};
 use lockstep_record::Cause;
 use lockstep_sandbox::{Death, Demise, Launch, Member as Processes, MemoryFile, SandboxGroup};
+use lockstep_world::Trouble;
 use std::{
     io,
     os::fd::{AsFd, BorrowedFd},
@@ -19,33 +20,13 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 const MAX_CHECKS: u32 = 2400;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Why a guest is lost. Words alone say what its kernel did wrong.
-pub struct Trouble {
-    pub cause: Cause,
-    pub why: String,
-}
-
-impl From<String> for Trouble {
-    fn from(why: String) -> Self {
-        Self { cause: Cause::Broken, why }
-    }
-}
-
-impl From<&str> for Trouble {
-    fn from(why: &str) -> Self {
-        why.to_owned().into()
-    }
-}
-
-impl From<Death> for Trouble {
-    fn from(Death { demise, reason: why }: Death) -> Self {
-        let cause = match demise {
-            Demise::Killed => Cause::OutOfMemory,
-            Demise::Refused { errno } => Cause::of_host(&io::Error::from_raw_os_error(errno)),
-            Demise::Crashed => Cause::Broken,
-        };
-        Self { cause, why }
-    }
+pub fn trouble_of(Death { demise, reason: why }: Death) -> Trouble {
+    let cause = match demise {
+        Demise::Killed => Cause::OutOfMemory,
+        Demise::Refused { errno } => Cause::of_host(&io::Error::from_raw_os_error(errno)),
+        Demise::Crashed => Cause::Broken,
+    };
+    Trouble { cause, why }
 }
 
 /// All that there is of a guest that has been saved.
@@ -179,7 +160,7 @@ impl Guest {
             self.device.phase() != Ok(phase)
         };
         let ended = wait_until(answered, || self.processes.death().is_some() || cancelled.load(Ordering::Relaxed));
-        ended.map_err(|why| self.processes.death().map_or(why, Trouble::from))?;
+        ended.map_err(|why| self.processes.death().map_or(why, trouble_of))?;
         let answer = self.device.phase().map_err(|_| garbled())?;
         self.device.pass(Phase::Usual);
         Ok(answer)
@@ -226,7 +207,7 @@ impl Guest {
 
     fn trouble(&self, what: &str, error: &io::Error) -> Trouble {
         let cause = if error.raw_os_error().is_some() { Cause::of_host(error) } else { Cause::Broken };
-        self.processes.death().map_or_else(|| Trouble { cause, why: format!("{what}: {error}") }, Trouble::from)
+        self.processes.death().map_or_else(|| Trouble { cause, why: format!("{what}: {error}") }, trouble_of)
     }
 
     /// Copies a parked guest that has had a turn. The outer error means that this guest itself is lost.

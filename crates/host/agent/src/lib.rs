@@ -3,7 +3,7 @@
 //! A [`Host`] starts a [`Part`]: one thread that takes turns with the guests of one cluster. From the outside in:
 //!
 //! - [`node`] is the farm's node. It steers parts through `host`, `part`, `state` and `channel`.
-//! - `part` is a part's thread. Its `world` holds the episode's members, links, faults and verdict, and does no I/O.
+//! - `part` is a part's thread. Its [`lockstep_world::World`] holds the episode's members, links, faults and verdict.
 //! - `replay` decides whether this host can follow a recording, and `stand_ins` makes up for the files that differ here.
 //! - [`snapshot`] is the file that holds a part and its guests.
 //! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `base`, `telltales`, `cores` and `memory` are its ways to the host.
@@ -39,8 +39,9 @@ pub use lockstep_api::{
     link::{Answer, Command},
 };
 pub use lockstep_device::Channel as ChannelTarget;
+pub use lockstep_world::PeerHost;
 pub use memory::memory_bytes;
-pub use part::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, RestoreAs, Saving, WARPS_FOLDER};
+pub use part::{CopySpec, Extract, Gauges, Part, PartSpec, RestoreAs, Saving, WARPS_FOLDER};
 pub use peer::Network;
 pub use replay::Replay;
 pub use replay::VERSION;

@@ -2,7 +2,8 @@
 
 use crate::memory;
 use futures_util::StreamExt;
-use lockstep_api::{ByteStream, ErrorKind, Team, link::LEAST_DISK_BYTES, portions::Portions, upload};
+use lockstep_api::{ByteStream, ErrorKind, Team, link::LEAST_DISK_BYTES, portions::Portions};
+use lockstep_packing::upload;
 use std::{fs::File, io, path::Path, sync::Arc};
 
 /// It keeps the host open for work too. A small disk keeps a quarter.

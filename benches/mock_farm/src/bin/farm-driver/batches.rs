@@ -2,7 +2,8 @@
 
 use crate::{ROUND, eventually};
 use futures_util::TryStreamExt;
-use lockstep_api::{BatchState, Client, ClusterId, ErrorKind, Outcome, Result, Submission, Verdict};
+use lockstep_api::{BatchState, ClusterId, ErrorKind, Outcome, Result, Submission, Verdict};
+use lockstep_client::Client;
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::{Instant, sleep};
 

@@ -1,7 +1,8 @@
 //! No cluster lives twice or goes back. A caller's either goes on, or fails for a cause and leaves no part.
 
 use crate::{ROUND, eventually};
-use lockstep_api::{Client, ClusterId, ClusterState, Host, StartRequest};
+use lockstep_api::{ClusterId, ClusterState, Host, StartRequest};
+use lockstep_client::Client;
 use lockstep_episode::{Episode, Member};
 use mock_farm::{
     Result,

@@ -8,7 +8,8 @@ use axum::http::Method;
 use batches::Batches;
 use clap::{Parser, ValueEnum};
 use clusters::Clusters;
-use lockstep_api::{Client, DrainRequest, Host};
+use lockstep_api::{DrainRequest, Host};
+use lockstep_client::Client;
 use mock_farm::Result;
 use std::time::Duration;
 use tokio::{

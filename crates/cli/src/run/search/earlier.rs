@@ -2,7 +2,7 @@
 
 use crate::{
     exit::{Failure, Result},
-    run::{ResultFolder, draft::take_turn},
+    folder::{ResultFolder, draft::take_turn},
 };
 use std::{
     fs, io,
@@ -32,7 +32,7 @@ pub fn set_aside(
         let mut places = (1..).map(|nth| out.join(FOLDER).join(u32::to_string(&nth)));
         let place = places.find(|place| !place.exists()).expect("the numbers never end");
         fs::create_dir_all(&place)?;
-        lockstep_api::spares::share_with(out, &place)?;
+        lockstep_packing::spares::share_with(out, &place)?;
         for name in names.iter().map(String::as_str).chain(files.iter().copied().filter(|file| out.join(file).exists()))
         {
             let _turn = take_turn(&out.join(name))?.ok_or_else(|| io::Error::other(format!("{name} is in use")))?;

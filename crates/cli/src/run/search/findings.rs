@@ -3,13 +3,12 @@
 use super::{earlier, progress, symbols};
 use crate::{
     exit::{Exit, Failure, Result},
+    folder::{BRANCH, ResultFolder},
     inspect,
     interrupt::Interrupt,
     print::{Printer, harmless},
     run::{
-        ResultFolder,
         destination::Destination,
-        folder::BRANCH,
         junit::Cases,
         save::{Saver, is_loss},
         summary::{Finished, HAPPENINGS_SHOWN},
@@ -17,8 +16,10 @@ use crate::{
 };
 use futures_util::TryStreamExt;
 use itertools::Itertools;
-use lockstep_api::{Client, ClusterId, ErrorKind, Finding, Goal, Report, SearchStatus, WholePlan, results};
+use lockstep_api::{ClusterId, ErrorKind, Finding, Goal, Report, SearchStatus, WholePlan};
+use lockstep_client::Client;
 use lockstep_episode::folder_name;
+use lockstep_packing::results;
 use lockstep_search::summary;
 use serde_json::{Value, json};
 use std::fs;

@@ -8,16 +8,18 @@ mod symbols;
 pub use findings::Findings;
 
 use super::{
-    ResultFolder,
     destination::Destination,
     junit::{Cases, Junit},
     place::Place,
-    plan::{self, Overrides},
 };
 use crate::{
     exit::{Exit, Failure, Result},
     interrupt::Interrupt,
     print::Printer,
+};
+use crate::{
+    folder::ResultFolder,
+    load::{self, Overrides},
 };
 use futures_util::TryFutureExt;
 use itertools::Itertools;
@@ -104,7 +106,7 @@ impl Search {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let Self { file, for_ns, branches, first, out, shared, overrides } = self;
         let plan = async |_: &Destination| {
-            let mut episode = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
+            let mut episode = load::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             episode.branches.retain(|_| episode.sweeps.is_empty());
             let search = SearchSettings { goal: if first { Goal::First } else { Goal::All }, for_ns, branches };
             Ok(Plan { episodes: vec![episode], results: None, search, retry: None })
@@ -136,7 +138,7 @@ impl Retry {
             let retry = Some(settings(&folder, record, runs)?);
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
-            let new = plan::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
+            let new = load::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             let search = SearchSettings::new(Goal::Retry, for_ns);
             Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
         };
@@ -216,12 +218,13 @@ impl Shared {
         if let Some(folder) = results {
             interrupt.or(client.upload_replay(folder.path(), &mut episodes[0]).err_into()).await?;
         }
-        super::toolchain::compare_with_shell(&episodes, printer);
+        crate::load::toolchain::compare_with_shell(&episodes, printer);
         if matches!(search.goal, Goal::All | Goal::First) {
             episodes.iter().for_each(|episode| name_shared_mounts(episode, printer));
         }
         let own = findings::FILES.map(|name| destination.out.join(name));
-        let uploader = super::written::left_out_by(client, own.iter().chain([&destination.out]).map(PathBuf::as_path));
+        let uploader =
+            crate::folder::written::left_out_by(client, own.iter().chain([&destination.out]).map(PathBuf::as_path));
         printer.left_out(&interrupt.or(uploader.upload(&mut episodes).err_into()).await?);
         let submission = Submission { fresh: self.fresh, search: Some(search), retry, ..Submission::of(episodes) };
         let batch = self.place.submit(client, submission, interrupt).await?;

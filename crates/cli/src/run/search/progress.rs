@@ -6,7 +6,8 @@ use crate::{
 };
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
-use lockstep_api::{Client, Goal};
+use lockstep_api::Goal;
+use lockstep_client::Client;
 use lockstep_search::summary::{counts, outcomes};
 use std::{
     convert::Infallible,

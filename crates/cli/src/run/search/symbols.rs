@@ -2,8 +2,10 @@
 
 use crate::print::table;
 use itertools::Itertools;
-use lockstep_api::{Client, Coverage, MemberTree, Result, upload};
+use lockstep_api::{Coverage, MemberTree, Result};
+use lockstep_client::Client;
 use lockstep_episode::Source;
+use lockstep_packing::upload;
 use lockstep_record::coverage::Module;
 use serde::Serialize;
 use std::{

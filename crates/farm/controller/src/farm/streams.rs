@@ -7,8 +7,8 @@ use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result, Team,
     link::{Answer, Request, SILENCE, Target, part_of},
     socket::{Frame, broken, unless_silent},
-    upload,
 };
+use lockstep_packing::upload;
 use std::{
     collections::BTreeMap,
     sync::{Arc, Weak},

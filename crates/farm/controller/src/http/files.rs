@@ -3,7 +3,8 @@
 use super::{Failure, Leading, Reply, body_stream, rights::Asking, streamed, transfers::Routes};
 use crate::farm::missing_upload;
 use axum::{Extension, Json, body::Body, extract::Path, response::Response};
-use lockstep_api::{ErrorKind, Object, Result, upload};
+use lockstep_api::{ErrorKind, Object, Result};
+use lockstep_packing::upload;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};

@@ -16,10 +16,11 @@ use futures_util::{
 };
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, GivenLines, LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, LogLine, LogQuery, Result,
-    WarpRecord, json_lines,
+    WarpRecord,
     link::{HEARTBEAT, Target},
     pipe,
 };
+use lockstep_client::json_lines;
 use std::{collections::HashMap, io, sync::Arc};
 use tokio_util::sync::CancellationToken;
 use utoipa_axum::{router::OpenApiRouter, routes};

@@ -10,7 +10,8 @@ use axum::{
 };
 use futures_util::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
-use lockstep_api::{Client, Error, LIFELINE_HEADER, Result};
+use lockstep_api::{Error, LIFELINE_HEADER, Result};
+use lockstep_client::Client;
 use tokio::sync::watch;
 
 /// Marks a request that has been passed on, so that two controllers that each take the other for the leader stop.

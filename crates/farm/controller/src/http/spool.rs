@@ -7,7 +7,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures_util::{StreamExt, stream};
-use lockstep_api::{ByteStream, Result, upload};
+use lockstep_api::{ByteStream, Result};
+use lockstep_packing::upload;
 use serde::Serialize;
 use std::{
     io::{self, BufWriter, Cursor, Read, Seek, SeekFrom, Write},

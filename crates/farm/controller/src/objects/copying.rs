@@ -8,7 +8,8 @@ use super::{
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use lockstep_api::{ByteStream, ErrorKind, Result, seal, upload};
+use lockstep_api::{ByteStream, ErrorKind, Result, seal};
+use lockstep_packing::upload;
 use lockstep_state::Lease;
 use object_store::path::Path;
 use parking_lot::Mutex;

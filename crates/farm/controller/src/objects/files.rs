@@ -8,7 +8,8 @@ use super::{
     found, missing, seal, unless_gone, unreadable,
 };
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use lockstep_api::{ByteStream, ErrorKind, Result, upload};
+use lockstep_api::{ByteStream, ErrorKind, Result};
+use lockstep_packing::upload;
 use lockstep_state::{Lease, read_intact};
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};

@@ -1,6 +1,7 @@
 //! The address at which other agents reach this one.
 
-use lockstep_api::{Client, ErrorKind, Result, link::address_towards};
+use lockstep_api::{ErrorKind, Result, link::address_towards};
+use lockstep_client::Client;
 use nix::{ifaddrs::getifaddrs, net::if_::InterfaceFlags};
 use std::{
     fs, io,

@@ -2,11 +2,10 @@
 
 use super::{Node, Swarm};
 use futures_util::{StreamExt, stream};
-use lockstep_api::{
-    Client, ErrorKind, Object, Result,
-    upload::{self, Shelf},
-};
+use lockstep_api::{ErrorKind, Object, Result};
+use lockstep_client::Client;
 use lockstep_episode::Source;
+use lockstep_packing::upload::{self, Shelf};
 use lockstep_stamps::Seal;
 use parking_lot::Mutex;
 use std::{

@@ -40,10 +40,11 @@ use cache::Cache;
 use data::DataFolder;
 use disk::Disk;
 use lockstep_api::{
-    Client, ClusterId, Error, ErrorKind, Result,
+    ClusterId, Error, ErrorKind, Result,
     link::{Agent, ToController},
-    upload::Shelf,
 };
+use lockstep_client::Client;
+use lockstep_packing::upload::Shelf;
 use parking_lot::Mutex;
 use parts::Held;
 use std::{

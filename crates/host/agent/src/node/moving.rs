@@ -18,8 +18,8 @@ use lockstep_api::{
     link::{self, Agent, Answer, LaunchSpec, ToController},
     moving::{Event, Fate, Move, Placement, Recorded, Step},
     pipe::pipe,
-    saved, upload,
 };
+use lockstep_packing::{saved, upload};
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::{
     fs::{self, File},

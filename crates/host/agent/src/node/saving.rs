@@ -7,8 +7,8 @@ use crate::{
     snapshot::Snapshot,
 };
 use futures_util::{StreamExt, TryStreamExt};
-use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, Result, Team,
+use lockstep_api::{ByteStream, ClusterId, ErrorKind, Result, Team};
+use lockstep_packing::{
     saved::{self, SNAPSHOTS_FOLDER},
     upload,
 };

@@ -19,8 +19,8 @@ use lockstep_api::{
     pipe::{Pieces, in_turns, json_line, pipe},
     portions::{Portion, Portions},
     socket::{Frame, Message, Socket, unless_silent, with_beats},
-    upload,
 };
+use lockstep_packing::upload;
 use lockstep_record::{
     output::Stream,
     recording::{self, EPISODE_FILE},

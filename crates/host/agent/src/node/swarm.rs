@@ -3,11 +3,12 @@
 use crate::peer::Network;
 use futures_util::{TryStreamExt, future::try_join_all};
 use lockstep_api::{
-    Client, Result, Space,
+    Result, Space,
     link::Agent,
     swarm::{self, OFFER_LIFE, Progress, Spool, Transfer},
-    upload,
 };
+use lockstep_client::Client;
+use lockstep_packing::upload;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,

@@ -3,9 +3,10 @@
 use super::{Node, streams};
 use futures_util::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, KeepPasses, Movement, Object, Result,
+    ByteStream, ClusterId, ErrorKind, KeepPasses, Object, Result,
     link::{self, MAX_INLINE_OUTPUT_BYTES, Upload},
 };
+use lockstep_client::Movement;
 use std::time::Duration;
 use tokio::{sync::OwnedSemaphorePermit, task::spawn_blocking, time::sleep};
 use tokio_util::bytes::Bytes;

@@ -6,13 +6,13 @@ use super::{
     handle::{ChannelAct, ForkRequest, OpenRequest, PartEndpoint, Request, Responder},
     moving::FenceRequest,
     real_ns,
-    world::{StopReason, World},
 };
 use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, MemberState};
 use lockstep_api::link::{PartMember, PartStatus};
 use lockstep_device::NEVER;
 use lockstep_episode::limits::MAX_COMMAND_BYTES;
 use lockstep_record::{Cause, FaultSource};
+use lockstep_world::{StopReason, World};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -327,12 +327,15 @@ impl Callers {
             Command::ForkStop { lease_ms } => {
                 return stop_for(books, StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
             }
-            Command::Fault(line) => match line.actions.iter().try_for_each(|action| books.world.check_fault(action)) {
-                Ok(()) => {
-                    return stop_for(books, StopReason::Fault(line, FaultSource::Caller), Waiter::Caller(answer));
+            Command::Fault(line) => {
+                match line.actions.iter().try_for_each(|action| books.world.check_fault(action).map_err(Error::Refused))
+                {
+                    Ok(()) => {
+                        return stop_for(books, StopReason::Fault(line, FaultSource::Caller), Waiter::Caller(answer));
+                    }
+                    Err(error) => Err(error),
                 }
-                Err(error) => Err(error),
-            },
+            }
             Command::Hold { .. } if self.is_crowded(books) => crowded(),
             Command::Hold { lease_ms, yields } => {
                 self.entering.push(Entering::Hold { lease_ms, yields, answer });

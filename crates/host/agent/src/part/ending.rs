@@ -6,10 +6,10 @@ use super::{
     callers::Release,
     deadline::Deadline,
     handle::{ChannelAct, PartEndpoint, Request},
-    world::Ending,
 };
 use crate::{Answer, ChannelEvent, ChannelTarget, Command, State, capture::Results};
 use lockstep_record::{Outcome, hang, signs};
+use lockstep_world::Ending;
 use std::sync::atomic::Ordering;
 
 /// A kernel that takes this many turns in a row to read files without a word is stuck.

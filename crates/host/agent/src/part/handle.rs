@@ -1,21 +1,20 @@
 //! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
+use super::PartSpec;
 use super::deadline::{Deadline, Due};
 use super::moving::{Fence, FenceRequest, Role};
-use super::world::Ending;
 use crate::{
-    Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, Saving, State, bell::Bell,
-    cores::Awaited, snapshot::Key,
+    Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Saving, State, bell::Bell, cores::Awaited,
+    snapshot::Key,
 };
 use lockstep_api::moving::Fenced;
-use lockstep_episode::{Branch, Episode, Member};
+use lockstep_episode::Branch;
 use lockstep_record::Cause;
+use lockstep_world::Ending;
 use rustix::event::{PollFd, Timespec, poll};
-use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
     io,
-    net::SocketAddr,
     path::PathBuf,
     sync::{
         Arc,
@@ -28,44 +27,6 @@ use tokio::sync::{oneshot, watch};
 
 /// Where the warp log is, in a part's folder.
 pub const WARPS_FOLDER: &str = "warps";
-
-/// An agent that runs a part of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerHost {
-    pub name: String,
-    pub incarnation: u64,
-    pub address: SocketAddr,
-}
-
-/// One host's share of a cluster.
-#[derive(Clone, Debug)]
-pub struct PartSpec {
-    /// The same on all parts, and never used again, even for another attempt at the episode.
-    pub cluster: String,
-    /// Every source of this part's members is `Local`, and an image is an unpacked root folder, with its command,
-    /// environment and working folder already laid into the member. They must outlive the part and its copies.
-    pub episode: Episode,
-    /// Its members as they were submitted, for the episode that goes with the recording.
-    pub submitted: Vec<Member>,
-    /// What the episode follows, if it is a replay.
-    pub replay: Option<Arc<Replay>>,
-    /// Every part's host. It may be empty if there is only one part.
-    pub hosts: Vec<PeerHost>,
-    /// This part's place in `hosts`.
-    pub part: u16,
-    /// Each member's part.
-    pub placement: Vec<u16>,
-    /// The date at cluster time zero, from the Unix epoch. The same on all parts.
-    pub epoch_ns: u64,
-    /// Pause at this cluster time. The same on all parts.
-    pub until_ns: Option<u64>,
-    /// Callers may ask for faults, so disks must be ready to lose unflushed writes. The same on all parts.
-    pub steered: bool,
-    /// For a trunk that other episodes may share: the seed from which its branches derive theirs, whatever it booted with.
-    pub own_seed: Option<u64>,
-    /// A folder, made if need be, for the files that [`lockstep_record`] lists and the warp log. The caller removes it.
-    pub folder: PathBuf,
-}
 
 /// One copy that a fork makes. It runs on the same hosts as its source.
 #[derive(Clone, Debug)]

@@ -24,27 +24,26 @@ mod old_reports;
 mod peering;
 mod run;
 mod seating;
+mod spec;
 mod start;
 mod stop;
 mod turns;
 mod upkeep;
-mod world;
 
 pub use fork::{RestoreAs, Saving};
 pub(crate) use handle::{ChannelAct, Mailbox, Request};
-pub use handle::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
+pub use handle::{CopySpec, Extract, Gauges, Part, WARPS_FOLDER};
 pub(crate) use moving::{Fence, Remainder, Role};
+pub use spec::PartSpec;
 pub(crate) use start::spawn;
 
 use crate::Host;
 use books::Books;
 use callers::Callers;
-use lockstep_record::Cause;
+use lockstep_world::Ending;
 use peering::Peering;
-use std::io;
 use turns::Turns;
 use upkeep::Upkeep;
-use world::Ending;
 
 pub(crate) struct PartRunner {
     host: Host,
@@ -62,10 +61,3 @@ fn real_ns() -> u64 {
 
 /// The loop's steps end it by returning how the cluster ended.
 type Flow<T = ()> = Result<T, Ending>;
-
-impl From<io::Error> for Ending {
-    fn from(error: io::Error) -> Self {
-        let lost = error.get_ref().and_then(|inner| inner.downcast_ref::<crate::peer::Lost>());
-        Self::failure(lost.map_or_else(|| Cause::of_host(&error), crate::peer::Lost::blame), error)
-    }
-}

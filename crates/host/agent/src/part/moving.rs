@@ -8,11 +8,11 @@ use super::{
     callers::Holds,
     fork::Fork,
     handle::{Mailbox, PartEndpoint, Responder},
-    world::StopReason,
 };
 use crate::{Error, PeerHost, Replay, Saving, State, WARPS_FOLDER, peer::LONGEST_CUT, warp_log};
 use lockstep_api::moving::Fenced;
 use lockstep_barrier::{Position, Warp};
+use lockstep_world::StopReason;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,

@@ -1,16 +1,13 @@
 //! Carrying the barrier's messages to and from the cluster's other parts, and waiting for them.
 
-use super::{
-    Flow, Mailbox, real_ns,
-    seating::Seating,
-    world::{Ending, Plan},
-};
+use super::{Flow, Mailbox, real_ns, seating::Seating};
 use crate::{
     Host,
     peer::{Peers, SpinWait},
 };
 use lockstep_barrier::Barrier;
 use lockstep_record::Cause;
+use lockstep_world::{Ending, Plan};
 use std::{io, time::Duration};
 
 /// A shorter wait is spent going round the loop, since waking up would take longer.

@@ -4,10 +4,10 @@ use super::{
     Books, Callers, Flow, PartRunner, Peering, Turns, Upkeep,
     books::Past,
     handle::{Mailbox, PartEndpoint},
-    world::{Ending, Plan, World},
 };
 use crate::{Host, PartSpec, State, base::BaseView};
 use lockstep_record::Record;
+use lockstep_world::{Ending, Plan, World};
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 /// Starts the thread of a part, which `make` builds there.

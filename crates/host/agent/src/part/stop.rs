@@ -1,16 +1,11 @@
 //! Carrying out requests and faults at a stop of the whole cluster.
 
-use super::{
-    Books, Callers, Flow, Turns, Upkeep,
-    books::Waiter,
-    extracts,
-    handle::PartEndpoint,
-    world::{Asked, Ending, Power, PowerLoss, StopReason},
-};
+use super::{Books, Callers, Flow, Turns, Upkeep, books::Waiter, extracts, handle::PartEndpoint};
 use crate::{Answer, Error, State};
 use lockstep_device::{NEVER, ToGuest};
 use lockstep_episode::{Action, Fault};
 use lockstep_record::{Cause, FaultSource};
+use lockstep_world::{Asked, Ending, Power, PowerLoss, StopReason};
 
 pub struct Stop<'a> {
     pub books: &'a mut Books,

@@ -1,14 +1,10 @@
 //! The chores that go by real time: watching guests' lives and memory, and the limits of real time.
 
-use super::{
-    Books, Flow, Mailbox, Turns,
-    deadline::Due,
-    real_ns,
-    world::{Ending, StopReason},
-};
+use super::{Books, Flow, Mailbox, Turns, deadline::Due, real_ns};
 use lockstep_device::NEVER;
 use lockstep_episode::units::format_duration;
 use lockstep_record::Cause;
+use lockstep_world::{Ending, StopReason};
 use std::{
     io,
     sync::{Arc, atomic::Ordering},

@@ -18,5 +18,5 @@ mod tests;
 
 pub use dialling::LONGEST_CUT;
 pub use network::{Network, Settings};
-pub use peers::{Lost, Peers};
+pub use peers::Peers;
 pub use spin_wait::SpinWait;

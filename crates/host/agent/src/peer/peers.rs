@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{PeerHost, bell::Bell};
 use lockstep_barrier::Message;
-use lockstep_record::Cause;
+use lockstep_world::Lost;
 use rustix::event::{PollFd, Timespec, poll};
 use std::{
     collections::VecDeque,
@@ -23,24 +23,6 @@ const MAX_BACKLOG_BYTES: usize = 1 << 30;
 const LINGER: Duration = Duration::from_secs(30);
 /// How often it asks whether to wait longer.
 const ASKING_GAP: Duration = Duration::from_millis(100);
-
-/// The stream to a host has failed, and so has the cluster.
-#[derive(Debug, thiserror::Error)]
-#[error("lost host {host}: {cause}")]
-pub struct Lost {
-    pub host: String,
-    pub cause: io::Error,
-}
-
-impl Lost {
-    /// This host may itself have run short, and a peer that talks nonsense is no fault of the network.
-    pub fn blame(&self) -> Cause {
-        match Cause::of_host(&self.cause) {
-            Cause::HostFault if self.cause.kind() != io::ErrorKind::InvalidData => Cause::LostPeer,
-            cause => cause,
-        }
-    }
-}
 
 struct Link {
     host: String,

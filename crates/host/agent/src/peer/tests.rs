@@ -1,6 +1,7 @@
-use super::{frame::MAX_FRAME_BYTES, peers::Lost, *};
+use super::{frame::MAX_FRAME_BYTES, *};
 use crate::PeerHost;
 use lockstep_barrier::{Barrier, Config, Local, Message, Packet, Position};
+use lockstep_world::Lost;
 use proptest::prelude::*;
 use std::{
     io::{Read, Write},

@@ -62,7 +62,7 @@ impl Leader {
             for source in episode.sources_mut() {
                 match source {
                     _ if self.controller.config.shares_files => {}
-                    Source::Stored(digest) if api::upload::is_digest(digest) => drop(digests.insert(digest.clone())),
+                    Source::Stored(digest) if api::is_digest(digest) => drop(digests.insert(digest.clone())),
                     _ => return Err(refuse("its files must be uploaded, and named by digest".to_owned())),
                 }
             }

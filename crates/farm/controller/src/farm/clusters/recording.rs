@@ -6,8 +6,9 @@ use crate::farm::{
     streams::{UNPACKINGS, from_agents, unpacked},
 };
 use futures_util::{StreamExt, stream};
-use lockstep_api::{ClusterId, ErrorKind, Result, link::Target, results, upload};
+use lockstep_api::{ClusterId, ErrorKind, Result, link::Target};
 use lockstep_episode::{Episode, Follow, Source};
+use lockstep_packing::{results, upload};
 use lockstep_record::recording::{FOLDER, is_of};
 use std::sync::Arc;
 

@@ -4,9 +4,9 @@ use crate::farm::leader::Leader;
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Result,
     link::{Command, Keeping, Request},
-    upload::is_digest,
 };
 use lockstep_episode::Episode;
+use lockstep_packing::upload::is_digest;
 
 /// One part may take this much longer than another.
 const LEASE_MS: u64 = 600_000;

@@ -1,4 +1,4 @@
-//! Writing and reading the file of a [saved](lockstep_api::saved) cluster. Both are streams, so neither needs room here.
+//! Writing and reading the file of a [saved](lockstep_packing::saved) cluster. Both are streams, so neither needs room here.
 
 use super::{inspector::Inspector, launch::unexpected, steering::Steering};
 use crate::{
@@ -9,10 +9,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, Result, StartRequest, Team,
     link::{Answer, Command, Target},
+};
+use lockstep_episode::{Episode, Source};
+use lockstep_packing::{
     saved::{self, MANIFEST, Manifest, SNAPSHOTS_FOLDER, damaged},
     upload::{Arriving, is_digest},
 };
-use lockstep_episode::{Episode, Source};
 use std::{io, path::Path, sync::Arc};
 use tokio::task::spawn_blocking;
 

@@ -6,7 +6,8 @@ use crate::{
     objects::Archive,
 };
 use futures_util::TryStreamExt;
-use lockstep_api::{Cluster, LogLine, LogQuery, Result, json_lines};
+use lockstep_api::{Cluster, LogLine, LogQuery, Result};
+use lockstep_client::json_lines;
 use lockstep_page::log::{LINES_SHOWN, Page, Part, Query, visible};
 use lockstep_record::{
     output::{Line, Stream, index_file_name},

@@ -6,8 +6,8 @@ use lockstep_api::{
     ClusterId, Space,
     catalog::{Caps, Catalog, Request, StoredTrunk},
     lock_or_give_up,
-    upload::is_own,
 };
+use lockstep_packing::upload::is_own;
 use rustix::fs::{Mode, OFlags};
 use std::{
     fs::{self, DirBuilder, File},

@@ -4,10 +4,11 @@ use super::shelf::TrunkShelf;
 use crate::snapshot::Key;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use lockstep_api::{
-    Client, ClusterId, ErrorKind, Object, Result, Space,
+    ClusterId, ErrorKind, Object, Result, Space,
     catalog::{Label, Request, StoredTrunk},
     link::LEAST_DISK_BYTES,
 };
+use lockstep_client::Client;
 use std::{fs::File, path::PathBuf};
 use tempfile::NamedTempFile;
 use tokio::{io::AsyncWriteExt, task::spawn_blocking};

@@ -4,9 +4,10 @@ use super::hearing::stream_of;
 use crate::{
     ChannelInput, ChannelOutput, ChannelTarget,
     channel::{Channel, Overdrawn},
-    part::{ChannelAct, Mailbox, Request, world::World},
+    part::{ChannelAct, Mailbox, Request},
 };
 use lockstep_device::{FromGuest, ToGuest};
+use lockstep_world::World;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,

@@ -8,13 +8,13 @@ use crate::{
     part::{
         Flow,
         turns::{Shortcuts, WARPED_IN_FLIGHT, validate},
-        world::{Ending, Home, Member, Power, StopReason, Writer},
     },
 };
 use lockstep_barrier::Packet;
 use lockstep_device::{BASE_LATENCY_NS, FromGuest, ToGuest, service::News};
 use lockstep_episode::units::format_size;
 use lockstep_record::{Cause, FaultSource, MissingFile, output::Stream};
+use lockstep_world::{Ending, Home, Member, Power, StopReason, Writer};
 use std::ops::RangeInclusive;
 
 /// A member's core files may take this many times its `memory`.

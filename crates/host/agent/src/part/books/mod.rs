@@ -19,15 +19,13 @@ pub use report::Report;
 pub use saved::Saved;
 pub use stops::Waiter;
 
-use super::{
-    Mailbox, real_ns,
-    world::{StopReason, World},
-};
+use super::{Mailbox, real_ns};
 use crate::{Host, WARPS_FOLDER, base::BaseView, room, warp_log::WarpLog};
 use lockstep_barrier::{Barrier, Config, Event, Local, Position};
 use lockstep_device::QuietAcks;
 use lockstep_episode::Warp;
 use lockstep_record::Record;
+use lockstep_world::{StopReason, World};
 use std::{fs::File, io, path::PathBuf, sync::Arc};
 pub use stops::When;
 use stops::{GuestsStop, Stops};

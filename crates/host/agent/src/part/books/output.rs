@@ -3,10 +3,10 @@
 use crate::{
     Error,
     capture::{Archive, Console, CoreFiles, Pcap, Spool},
-    part::world::World,
     snapshot::Snapshot,
 };
 use lockstep_episode::Member;
+use lockstep_world::World;
 use serde::{Deserialize, Serialize};
 use std::{
     io,

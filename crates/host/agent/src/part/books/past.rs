@@ -3,10 +3,11 @@
 use super::{
     Books, channels::OpenChannels, host_files::HostFiles, output::Written, recorder::Recorded, stops::GuestsStop,
 };
-use crate::{CopySpec, PartSpec, Replay, base::BaseView, capture::Spool, part::world::World, snapshot::Summary};
+use crate::{CopySpec, PartSpec, Replay, base::BaseView, capture::Spool, snapshot::Summary};
 use lockstep_barrier::Position;
 use lockstep_episode::{Episode, Member};
 use lockstep_record::{Record, WarpCounts};
+use lockstep_world::World;
 use serde::{Deserialize, Serialize};
 use std::io;
 

@@ -3,13 +3,7 @@
 use super::host_files::{HostFiles, SeenFiles, absolute};
 use crate::{
     base::BaseView,
-    part::{
-        Flow,
-        world::{
-            Ending, World,
-            footprint::{members_bytes, share_of},
-        },
-    },
+    part::Flow,
     replay::{Replay, TRAPS_CPUID, VERSION, host_register_sets, seconds},
     stand_ins,
 };
@@ -19,6 +13,10 @@ use lockstep_episode::Member;
 use lockstep_record::{
     Cause, Difference, Outcome, Record,
     recording::{self, Barred, MemberRecording, Piece, Verdict},
+};
+use lockstep_world::{
+    Ending, World,
+    footprint::{members_bytes, share_of},
 };
 use serde::{Deserialize, Serialize};
 use std::{io, path::Path, sync::Arc};

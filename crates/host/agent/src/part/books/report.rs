@@ -1,8 +1,9 @@
 //! What a part says about itself.
 
-use crate::part::{real_ns, world::World};
+use crate::part::real_ns;
 use lockstep_barrier::{Barrier, Warp};
 use lockstep_record::Record;
+use lockstep_world::World;
 
 pub struct Report {
     /// All but what the world has recorded, and what the barrier has counted since this part began.

@@ -50,7 +50,7 @@ impl Saved {
     pub fn take_up(self, spec: &PartSpec, base: &BaseView, is_continuation: bool) -> Result<Past, Error> {
         let Self { mut past, host_files, why_stale, register_sets } = self;
         let now_ns = past.position.now_ns;
-        past.world.plan = Arc::new(past.world.plan.placed_as(spec).map_err(unfit)?);
+        past.world.plan = Arc::new(spec.place(&past.world.plan).map_err(unfit)?);
         past.check().map_err(|what| unfit(format_args!("no run could have left its {what}")))?;
 
         let anew = if is_continuation { past.world.late_slots(now_ns) } else { Vec::new() };

@@ -2,12 +2,10 @@
 
 use crate::{
     Answer,
-    part::{
-        handle::{ExtractRequest, OpenRequest, Responder},
-        world::{Asked, StopReason, World},
-    },
+    part::handle::{ExtractRequest, OpenRequest, Responder},
 };
 use lockstep_barrier::{Barrier, Stop};
+use lockstep_world::{Asked, StopReason, World};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -3,9 +3,9 @@
 use super::{Fork, NewCopy};
 use crate::{
     cores,
-    guest::Trouble,
-    part::{Flow, turns::Slot, world::Member},
+    part::{Flow, turns::Slot},
 };
+use lockstep_world::{Member, Trouble};
 use rustix::thread::sched_setaffinity;
 use std::{
     io,

@@ -100,7 +100,7 @@ impl Fork<'_> {
         } else {
             Ok(())
         };
-        let own = self.books.world.plan.spec(self.books.recorder.submitted.to_vec());
+        let own = crate::PartSpec::of(&self.books.world.plan, self.books.recorder.submitted.to_vec());
         let restore = |snapshot: Snapshot| {
             let restore = |copy: &CopySpec| {
                 NewCopy::restore(self.host, copy.continuation.as_deref().unwrap_or(&own), &snapshot, copy, false)

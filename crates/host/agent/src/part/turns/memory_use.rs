@@ -5,11 +5,12 @@
 use super::{Slot, walked::Walked};
 use crate::{
     files,
-    part::{Flow, real_ns, world::World},
+    part::{Flow, real_ns},
 };
 use lockstep_device::{ClusterPage, Phase, layout::MOST_BYTES_PER_NS};
 use lockstep_episode::{Member, units::format_size};
 use lockstep_sandbox::Tally;
+use lockstep_world::World;
 use std::{ops::RangeInclusive, sync::atomic::AtomicBool};
 use walkdir::WalkDir;
 

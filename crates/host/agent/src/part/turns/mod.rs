@@ -1,23 +1,15 @@
 //! A part's guests and their turns: opening windows, what waits for each member, and whether a guest's account of
 //! itself can be true.
 
-mod activity;
-mod inbox;
 mod memory_use;
 mod shortcuts;
 pub mod validate;
 mod walked;
 mod window;
 
-pub use activity::Activity;
-pub use inbox::Inbox;
 pub use shortcuts::{Shortcuts, WARPED_IN_FLIGHT};
 
-use super::{
-    Books, Flow, Mailbox,
-    seating::Seating,
-    world::{Ending, Power, World},
-};
+use super::{Books, Flow, Mailbox, seating::Seating};
 use crate::{
     Host,
     files::{self, FileTree},
@@ -26,6 +18,7 @@ use crate::{
 use lockstep_device::{ClusterPage, Mapped};
 use lockstep_sandbox::SandboxGroup;
 use lockstep_stamps::Seal;
+use lockstep_world::{Ending, Power, World};
 use memory_use::MemoryUse;
 use std::{io, os::fd::AsFd, sync::Arc};
 use window::{Scratch, StallWatch};
@@ -112,7 +105,7 @@ impl Turns {
 
     pub fn first_death(&self, world: &World) -> Option<Ending> {
         let mut members = world.members.iter().zip(&self.slots);
-        members.find_map(|(member, slot)| Some(member.lost(slot.guest.processes.death()?)))
+        members.find_map(|(member, slot)| Some(member.lost(crate::guest::trouble_of(slot.guest.processes.death()?))))
     }
 
     /// Brings each thread to a recorded place. A kernel gives the log of a long burst only then. Call it at a stop.

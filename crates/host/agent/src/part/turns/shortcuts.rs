@@ -1,7 +1,7 @@
 //! The agent's books of the post, by which members pass each other packets within a window.
 
-use crate::part::world::World;
 use lockstep_device::{Post, Route};
+use lockstep_world::World;
 
 pub const WARPED_IN_FLIGHT: &str = "a guest broke the terms of its turn: a warp past a packet in flight";
 

@@ -4,14 +4,11 @@ use super::{Turns, WARPED_IN_FLIGHT, check_files};
 use crate::{
     guest::{self, garbled},
     hooks,
-    part::{
-        Books, Flow, real_ns,
-        seating::Work,
-        world::{Ending, World},
-    },
+    part::{Books, Flow, real_ns, seating::Work},
 };
 use lockstep_device::{NEVER, Tally, Terms, TurnKind, Yield};
 use lockstep_record::Cause;
+use lockstep_world::{Ending, World};
 use std::{fmt::Display, mem, ops::RangeInclusive};
 
 /// A kernel that ends this many windows in a row at once, with the clock all but still, is lying, and its episode would never end.

@@ -55,11 +55,11 @@ async fn a_hold_is_kept_while_its_grant_waits_for_the_store() {
 }
 
 /// Serves the API, and gives a client of it.
-pub(super) fn client_of(leader: &Leader) -> lockstep_api::Client {
+pub(super) fn client_of(leader: &Leader) -> lockstep_client::Client {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(crate::http::serve(listener, leader.controller.clone()));
-    lockstep_api::Client::new(&url, "token").unwrap()
+    lockstep_client::Client::new(&url, "token").unwrap()
 }
 
 #[tokio::test]
@@ -85,7 +85,7 @@ async fn a_new_token_waits_until_somebody_leads() {
     let work = async |leader: &Arc<Leader>| {
         // An agent's requests are noted as they arrive.
         let (controller, url) = (&leader.controller, client_of(leader).servers()[0].to_string());
-        let client = lockstep_api::Client::for_agent(&url, "token", "noted").unwrap();
+        let client = lockstep_client::Client::for_agent(&url, "token", "noted").unwrap();
         controller
             .role
             .send_replace(crate::Role::Refusing { why: ErrorKind::Unavailable.because("restoring"), farm: None });

@@ -1,0 +1,54 @@
+//! What commands have written among the user's files. It is neither an episode to run nor a file to upload.
+
+use super::{FINDING, RECORD, REPORT, draft::is_draft, listing};
+use lockstep_client::Client;
+use lockstep_packing::spares;
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
+use walkdir::WalkDir;
+
+/// The files of results below a folder, and the folders that have nothing else. `own` has the paths that this command
+/// writes to. What cannot be read counts as the user's, so that its reader meets the error.
+pub fn below(root: &Path, own: &[PathBuf]) -> HashSet<PathBuf> {
+    let (mut written, mut folders) = (HashSet::new(), Vec::new());
+    let mut walk = WalkDir::new(root).into_iter();
+    while let Some(entry) = walk.next() {
+        let Ok(entry) = entry else { continue };
+        let (path, is_folder) = (entry.path(), entry.file_type().is_dir());
+        if entry.depth() > 0 && is_folder && (is_draft(path) || path.ends_with(spares::FOLDER)) {
+            written.insert(entry.into_path());
+            walk.skip_current_dir();
+        } else if is_folder {
+            folders.push(entry.into_path());
+        } else if own.iter().any(|own| own == path) {
+            written.insert(entry.into_path());
+        } else if let Some(folder) = path.parent().filter(|_| path.ends_with(RECORD) || path.ends_with(REPORT)) {
+            let listed = listing::earlier(folder).unwrap_or_default();
+            written.extend(listed.contains(Path::new(RECORD)).then(|| folder.join(FINDING)));
+            written.extend(listed.iter().map(|name| folder.join(name)));
+        }
+    }
+    let mut touched = HashSet::<_>::from_iter(written.iter().filter_map(|path| Some(path.parent()?.to_owned())));
+    for folder in folders.into_iter().rev() {
+        let is_written = |entry: std::io::Result<std::fs::DirEntry>| entry.is_ok_and(|it| written.contains(&it.path()));
+        let is_ours = written.contains(&folder) || touched.contains(&folder) || own.contains(&folder);
+        if is_ours && folder.read_dir().is_ok_and(|mut entries| entries.all(is_written)) {
+            touched.extend(folder.parent().map(Path::to_owned));
+            written.insert(folder);
+        } else {
+            written.remove(&folder);
+        }
+    }
+    written
+}
+
+/// A client whose uploads leave results out, unless a folder is one run's or has nothing else, and so is named for them.
+pub fn left_out_by<'a>(client: &Client, own: impl IntoIterator<Item = &'a Path>) -> Client {
+    let own = Vec::from_iter(own.into_iter().filter_map(|path| path.canonicalize().ok()));
+    client.clone().leaving_out(move |root| {
+        let is_wanted = |written: &HashSet<_>| written.contains(root) || written.contains(&root.join(RECORD));
+        Some(below(root, &own)).filter(|written| !is_wanted(written)).unwrap_or_default()
+    })
+}

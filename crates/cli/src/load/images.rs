@@ -1,0 +1,36 @@
+//! Where the images come from that episodes only name.
+
+use crate::exit::{Exit, Result};
+use lockstep_episode::Episode;
+use lockstep_kubernetes::Supplier;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Default, PartialEq, clap::Args)]
+pub struct Images {
+    /// Look for named images in this folder of archives, and ask no registry
+    #[arg(long = "images", value_name = "DIR", id = "images")]
+    pub folder: Option<PathBuf>,
+}
+
+fn cache(name: &str) -> PathBuf {
+    dirs::cache_dir().unwrap_or_default().join("lockstep").join(name)
+}
+
+impl Images {
+    pub async fn resolve(&self, episodes: &mut [Episode]) -> Result<()> {
+        let mut images = lockstep_oci::Images::new(self.folder.clone(), cache("named-images"));
+        let own = self.folder.as_ref().and_then(|folder| folder.canonicalize().ok());
+        let left_out = |root: &Path| crate::folder::written::below(root, &[]).into_iter().chain(own.clone()).collect();
+        let mut supplier = Supplier::new(cache("kubernetes"), &left_out, &|news| eprintln!("{news}"));
+        let _ = lockstep_api::tls::provider().install_default();
+        for episode in episodes {
+            let resolve = async {
+                supplier.give_node_images(episode)?;
+                images.resolve(episode, |name| eprintln!("Pulling {name}")).await?;
+                supplier.give_files(episode, &mut images).await
+            };
+            resolve.await.map_err(|error| Exit::BAD_INPUT.because(error))?;
+        }
+        Ok(())
+    }
+}

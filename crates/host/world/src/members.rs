@@ -1,0 +1,319 @@
+//! This part's members: their power, and what waits for them.
+
+use super::{
+    Ending, MAX_EVENTS, StopReason, World, assertions::AssertionLines, ledger::UnfinishedFaults, verdict::Failure,
+};
+use crate::{Activity, Inbox, Trouble};
+use lockstep_api::MemberState;
+use lockstep_device::{BASE_LATENCY_NS, Boot, Date, NEVER, Route, ToGuest, sdk};
+use lockstep_episode::{Action, Computing, DEFAULT_PATH, Warp};
+use lockstep_record::{Cause, EventKind, IdleFault, MemberRecord, Notice};
+use serde::{Deserialize, Serialize};
+
+const MAX_NOTICES: usize = 100;
+/// A command starts up to this long after its member boots.
+pub(super) const MOST_SKEW_NS: u64 = 5_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Power {
+    Waiting { start_ns: u64 },
+    On,
+    Off,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub record: MemberRecord,
+    /// What its kernel has been told. [`Life`](super::life::Life) decides that.
+    pub power: Power,
+    pub frozen: bool,
+    pub(super) is_shutting_down: bool,
+    /// The grace of a shutdown of which its kernel has yet to be told.
+    pub(super) untold_grace_ns: Option<u64>,
+    /// Its kernel has switched itself off since it last booted.
+    pub is_going_off: bool,
+    /// Until then it has no disk.
+    pub has_booted: bool,
+    /// It has not booted on its present disk.
+    pub(super) is_blank: bool,
+    /// How many `corrupt` faults it has had.
+    pub(super) corruptions: u32,
+    /// Its date, once a fault has changed that. Like a hardware clock, it outlasts a power loss.
+    pub(super) date: Option<Date>,
+    /// That of the packets that it has been given, or would have been if it were on.
+    pub(super) last_arrival_ns: u64,
+    pub inbox: Inbox,
+    pub coverage: super::coverage::Coverage,
+    pub activity: Activity,
+    pub unfinished_faults: UnfinishedFaults,
+    pub(super) assertion_lines: AssertionLines,
+}
+
+impl Member {
+    pub(super) fn new(index: u16, spec: &lockstep_episode::Member) -> Self {
+        Self {
+            record: MemberRecord { index, name: spec.name.clone(), ..MemberRecord::default() },
+            power: Power::Waiting { start_ns: spec.start_ns },
+            frozen: false,
+            is_shutting_down: false,
+            untold_grace_ns: None,
+            is_going_off: false,
+            has_booted: false,
+            is_blank: true,
+            corruptions: 0,
+            date: None,
+            last_arrival_ns: 0,
+            inbox: Inbox::default(),
+            coverage: Default::default(),
+            activity: Activity::default(),
+            unfinished_faults: UnfinishedFaults::default(),
+            assertion_lines: AssertionLines::default(),
+        }
+    }
+
+    pub fn state(&self) -> MemberState {
+        match self.power {
+            Power::Waiting { .. } => MemberState::Waiting,
+            Power::On if self.frozen => MemberState::Frozen,
+            Power::On => MemberState::Running,
+            Power::Off => MemberState::Off,
+        }
+    }
+
+    /// The next time that the agent has to act for it.
+    pub fn own_deadline_ns(&self) -> u64 {
+        match self.power {
+            Power::Waiting { start_ns } => start_ns,
+            _ => NEVER,
+        }
+    }
+
+    pub(super) fn set_frozen(&mut self, frozen: bool, at_ns: u64) {
+        if self.frozen != frozen {
+            self.frozen = frozen;
+            self.inbox.release_withheld();
+            self.inbox.push(at_ns, &ToGuest::Freeze(frozen));
+        }
+    }
+
+    /// Switches it off at once. Its kernel has yet to hear of that.
+    pub fn power_off(&mut self, lose_unsynced: Option<bool>, at_ns: u64) {
+        self.go_off(&ToGuest::PowerOff { lose_unsynced }, at_ns);
+    }
+
+    /// Ends what it runs, and leaves its files to be collected.
+    pub fn halt(&mut self, at_ns: u64) {
+        self.go_off(&ToGuest::Halt, at_ns);
+    }
+
+    fn go_off(&mut self, order: &ToGuest, at_ns: u64) {
+        (self.power, self.frozen, self.is_shutting_down, self.untold_grace_ns) = (Power::Off, false, false, None);
+        self.assertion_lines.forget_unfinished(None, at_ns);
+        self.inbox.release_withheld();
+        self.inbox.push(at_ns, order);
+    }
+
+    pub fn add_notice(&mut self, at_ns: u64, text: &str) {
+        if self.record.notices.len() < MAX_NOTICES {
+            let text = if self.record.notices.len() + 1 < MAX_NOTICES { text } else { "later notices are left out" };
+            self.record.notices.push(Notice { at_ns, text: text.to_owned() });
+        }
+    }
+
+    pub(super) fn count_idle_fault(&mut self, at_ns: u64, action: &Action) {
+        let idle = &mut self.record.idle_faults;
+        if idle.len() < MAX_EVENTS {
+            idle.insert(
+                idle.partition_point(|it| it.at_ns <= at_ns),
+                IdleFault { at_ns, action: action.name().to_owned() },
+            );
+        }
+    }
+
+    pub(super) fn uncount_idle_fault(&mut self, at_ns: u64, action: &Action) {
+        let idle = &mut self.record.idle_faults;
+        let its = idle.iter().rposition(|idle| idle.at_ns == at_ns && idle.action == action.name());
+        its.into_iter().for_each(|index| drop(idle.remove(index)));
+    }
+
+    /// The cluster's failure, for something that this member's kernel did or that befell it.
+    pub fn lost(&self, trouble: impl Into<Trouble>) -> Ending {
+        let Trouble { cause, why } = trouble.into();
+        let failure = Ending::failure(cause, format_args!("{} was lost: {why}", self.record.name));
+        Ending { culprit: Some(self.record.index), ..failure }
+    }
+}
+
+impl World {
+    /// Takes a packet for one of this part's members. It waits on its link until its last base latency has begun.
+    pub fn receive(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8], now_ns: u64) {
+        if self.switch.deadline_ns() == NEVER && arrival_ns < now_ns.saturating_add(BASE_LATENCY_NS) {
+            if !self.switch.cut(from, to, bytes) {
+                self.deliver(from, to, arrival_ns, bytes);
+            }
+        } else {
+            self.switch.hold(arrival_ns, from, to, bytes);
+            now_ns.checked_sub(1).into_iter().for_each(|past_ns| self.release_packets(past_ns));
+        }
+    }
+
+    /// Tells a member that one of its links has begun to drop packets, since it holds this much.
+    pub fn note_overflow(&mut self, from: u16, to: u16, at_ns: u64, bytes: usize) {
+        let (name, mebibytes) = (&self.plan.episode.members[usize::from(to)].name, bytes >> 20);
+        let text = format!("packets to {name} were dropped, since {mebibytes} MiB were on their way there");
+        self.slot_of(from).into_iter().for_each(|slot| self.members[slot].add_notice(at_ns, &text));
+    }
+
+    fn release_packets(&mut self, now_ns: u64) {
+        while let Some((arrival_ns, packet)) = self.switch.release(now_ns) {
+            self.deliver(packet.from, packet.to, arrival_ns, &packet.bytes);
+        }
+    }
+
+    /// A packet has begun its last base latency. Returns its receiver, if that is here.
+    pub fn note_flight(&mut self, to: u16, arrival_ns: u64) -> Option<&mut Member> {
+        let member = self.slot_of(to).map(|slot| &mut self.members[slot])?;
+        member.last_arrival_ns = member.last_arrival_ns.max(arrival_ns);
+        Some(member)
+    }
+
+    /// What a member may do with a link's packets without the agent.
+    pub fn route(&self, from: u16, to: u16) -> Route {
+        match self.slot_of(to) {
+            _ if self.switch.cuts_all(from, to) => Route::Nowhere,
+            Some(slot) if from != to && self.switch.is_plain(from, to) => Route::Post(slot),
+            _ => Route::Agent,
+        }
+    }
+
+    fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8]) {
+        let senders = self.plan.episode.members.len() - 1;
+        let Some(member) = self.note_flight(to, arrival_ns) else { return };
+        match member.power {
+            Power::Off => {}
+            Power::Waiting { start_ns } if arrival_ns < start_ns => {}
+            _ if member.frozen => member.inbox.withhold(arrival_ns, from, bytes, senders),
+            _ => member.inbox.push(arrival_ns, &ToGuest::Packet { from, bytes }),
+        }
+    }
+
+    /// Serves the agent's own timers, up to and including `now_ns`.
+    pub fn serve_timers(&mut self, now_ns: u64) {
+        (0..self.members.len()).for_each(|slot| self.boot_if_due(slot, now_ns));
+        self.release_packets(now_ns);
+    }
+
+    /// A member's command has ended by itself. Returns what the whole cluster must stop to hear of, if anything.
+    pub fn exited(&mut self, slot: usize, code: i32, at_ns: u64, by_fault: bool) -> Option<StopReason> {
+        let record = &mut self.members[slot].record;
+        if record.exit_code.is_some() {
+            return None;
+        }
+        record.exit_code = Some(code);
+        let (member, text) = (record.index, format!("{} exited with {code}", record.name));
+        self.add_event(at_ns, EventKind::Exit, Some(member), text.clone());
+        let spec = &self.plan.episode.members[usize::from(member)];
+        if code == 0 {
+            return spec
+                .verdict
+                .then(|| self.findings.succeeded_here(member, self.lives[usize::from(member)].restarts(), at_ns));
+        }
+        if by_fault {
+            self.members[slot].add_notice(at_ns, &format!("a fault's signal ended its command, with {code}"));
+            return None;
+        }
+        // A restart policy does not excuse SIGILL, SIGABRT, SIGBUS, SIGFPE or SIGSEGV.
+        let has_crashed = matches!(code, 132 | 134 | 135 | 136 | 139);
+        if (spec.may_crash || !has_crashed && self.will_restart(member, code)) && !spec.verdict {
+            self.members[slot].add_notice(at_ns, &format!("its command exited with {code}"));
+            return None;
+        }
+        self.fail(Failure { at_ns, member, reason: text, cause: Cause::Exited })
+    }
+
+    /// One of this part's members has failed the episode.
+    pub(super) fn fail(&mut self, failure: Failure) -> Option<StopReason> {
+        (!self.is_left_behind(&failure) && self.findings.failed_here(&failure)).then_some(StopReason::Failed(failure))
+    }
+
+    pub fn boot_if_due(&mut self, slot: usize, now_ns: u64) {
+        if let Power::Waiting { start_ns } = self.members[slot].power
+            && start_ns <= now_ns
+        {
+            self.power_on(slot, start_ns);
+        }
+    }
+
+    pub fn power_on(&mut self, slot: usize, at_ns: u64) {
+        let output = self.spec(slot).env.get(sdk::OUTPUT_VARIABLE);
+        if output.is_some_and(|file| !file.is_empty() && !sdk::is_heard(file)) && !self.members[slot].has_booted {
+            let text = format!("its SDKs' assertions do not count, since it sets {}", sdk::OUTPUT_VARIABLE);
+            self.members[slot].add_notice(at_ns, &text);
+        }
+        self.send_draw_keys(slot, at_ns);
+        let (boot, member) = (self.boot_of(slot, at_ns), &mut self.members[slot]);
+        member.record.exit_code.take_if(|code| *code != 0 || !boot.service.is_held);
+        member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
+        (member.power, member.has_booted, member.is_blank, member.is_going_off) = (Power::On, true, false, false);
+        let (index, text) = (member.record.index, format!("{} booted", member.record.name));
+        self.add_event(at_ns, EventKind::Boot, Some(index), text);
+    }
+
+    pub(super) fn boot_of(&self, slot: usize, at_ns: u64) -> Boot {
+        let service = self.service_boot(self.members[slot].record.index);
+        let (episode, member) = (&self.plan.episode, &self.members[slot]);
+        let index = member.record.index;
+        let spec = &episode.members[usize::from(index)];
+        let mut env = spec.env.clone();
+        env.entry("PATH".to_owned()).or_insert_with(|| DEFAULT_PATH.to_owned());
+        super::assertions::point_sdks_here(&mut env);
+        if spec.service.is_some() {
+            env.entry("HOSTNAME".to_owned()).or_insert_with(|| spec.hostname().to_owned());
+        }
+        if episode.duration_ns.is_some() || spec.service.is_some() {
+            env.insert("ANTITHESIS_STOP_FAULTS".to_owned(), format!("{}/stop_faults", lockstep_device::SDK_FOLDER));
+        }
+        // A member with a later `start` is meant to come later.
+        let later_ns = episode.members.iter().map(|other| other.start_ns).filter(|start_ns| *start_ns > at_ns);
+        let skew_ns = later_ns.map(|start_ns| (start_ns - at_ns) / 2).fold(MOST_SKEW_NS, u64::min);
+        Boot {
+            skew_ns,
+            service,
+            index,
+            members: self.plan.names.clone(),
+            command: spec.command.clone(),
+            user: spec.user.clone(),
+            env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
+            working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
+            follow: spec.follow.clone(),
+            date: member.date.unwrap_or(self.plan.date()),
+            true_epoch_ns: self.plan.epoch_ns,
+            entropy: self.lineage.entropy(&format!("boot {} of {index}", self.lives[usize::from(index)].restarts())),
+            cpu: self.plan.cpus[usize::from(index)],
+            cpus: spec.cpus,
+            host_base: spec.image.is_none(),
+            may_be_kept: episode.fork_at_ns.is_some() || self.plan.own_seed.is_some() && episode.follow.is_none(),
+            memory_bytes: spec.memory_bytes,
+            disk_bytes: spec.disk_bytes,
+            branch: self.branch.clone().unwrap_or_default(),
+            guest_faults: episode.guest_faults,
+            strace: spec.strace,
+            free_computing: episode.computing == Computing::Free,
+            is_spread: self.plan.is_spread(),
+            slack_ns: if let Warp::Slack { slack_ns } = episode.warp { slack_ns } else { 0 },
+            dumps_cores: episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_notices_take_bounded_room() {
+        let mut member = Member::new(0, &lockstep_episode::Member::new("noisy", ["true"]));
+        (0..1000).for_each(|nth| member.add_notice(nth, "again"));
+        assert_eq!(member.record.notices.len(), MAX_NOTICES);
+    }
+}
