@@ -4,14 +4,14 @@ use crate::{
     Controller, Lasting, Role,
     farm::{self, Leader},
     identity::{GONE_BACK, check_against},
-    import::{Earlier, Import, Outlook},
     journal::Journal,
     lock::Lock,
     unled::Unled,
 };
-use lockstep_api::{Error, ErrorKind, FarmId, Result};
+use lockstep_api::{Error, ErrorKind, Result};
+use lockstep_import::{Earlier, Import, Outlook};
 use lockstep_liveness::{self as liveness, Rival};
-use lockstep_state::{Appender, Candidate, Follower, LEASE, LOOK_GAP, RENEWAL, Records, State, Writer};
+use lockstep_state::{Appender, Candidate, Follower, LEASE, LOOK_GAP, RENEWAL, Writer};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -21,10 +21,6 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const MARK_PATIENCE: Duration = Duration::from_secs(10);
 /// For its own disk, if no rival is waiting for its lease to run out.
 const LONE_NOTE_PATIENCE: Duration = Duration::from_secs(20);
-
-pub fn new_farm() -> State {
-    State::new(FarmId(rand::random()), 0, Records::default(), farm::date().as_secs())
-}
 
 /// Returns when the term is over.
 pub async fn lead(controller: &Arc<Controller>, journal: Journal) -> Result<Infallible> {
@@ -68,7 +64,8 @@ impl<'a> Election<'a> {
     pub fn new(controller: &'a Arc<Controller>, lasting: &'a Lasting) -> Self {
         let objects = &controller.config.objects;
         objects.expect_no_folder();
-        let import = Import::new(lasting, objects, &controller.credentials.log_owner);
+        let import =
+            Import::new(lasting.earlier.as_ref(), &lasting.identity, objects, &controller.credentials.log_owner);
         Self {
             controller,
             lasting,
@@ -249,7 +246,7 @@ impl<'a> Election<'a> {
         let state = match fenced.await {
             Ok(state) => state,
             Err(why) if earlier.state.records.is_empty() => return Err(why),
-            Err(why) => return Ok(Step::Read(why, earlier.into_unled().into())),
+            Err(why) => return Ok(Step::Read(why, Unled::of_earlier(*earlier).into())),
         };
         let own = state.farm;
         self.follower.begin(state).await?;

@@ -5,21 +5,15 @@
 //! holds the agents' links and writes every change back. The others pass requests on to it, and take over if it stops.
 
 pub mod backup;
-mod budget;
 mod credentials;
 mod election;
 mod farm;
 mod halted;
 mod hooks;
 mod http;
-mod identity;
-#[cfg(test)]
-mod idle;
-mod import;
 mod journal;
 mod lock;
 mod metrics;
-mod objects;
 mod principal;
 mod source;
 mod store;
@@ -29,9 +23,12 @@ pub use http::{
     openapi,
     page::{Certificate, Page},
 };
-pub use identity::{Identity, Notes};
-pub use import::{Earlier, EtcdTls};
-pub use objects::{DiskSharing, FILES, Objects, STATE, make_folder};
+pub use lockstep_import::{Earlier, EtcdTls};
+pub use lockstep_store::{
+    DiskSharing, FILES, Objects, STATE,
+    identity::{Identity, Notes},
+    make_folder,
+};
 
 use credentials::Credentials;
 use election::Election;
@@ -40,6 +37,7 @@ use journal::Journal;
 use lockstep_api::{Error, Result};
 use lockstep_client::Client;
 use lockstep_liveness::Petitioners;
+use lockstep_store::{self as objects, budget, identity};
 use metrics::Metrics;
 use std::{convert::Infallible, net::TcpListener, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
@@ -128,7 +126,7 @@ pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
 /// It returns only if the controller cannot go on.
 async fn take_terms(controller: &Arc<Controller>) -> Result<Infallible> {
     let Some(lasting) = &controller.config.lasting else {
-        let state = Arc::new(parking_lot::RwLock::new(election::new_farm()));
+        let state = Arc::new(parking_lot::RwLock::new(lockstep_store::new_farm()));
         loop {
             state.write().begin_term_in_memory();
             let Err(error) = election::lead(controller, Journal::new(state.clone())).await;

@@ -1,7 +1,8 @@
 //! A farm that nobody can lead, since its store takes no writes. What has ended can still be read.
 
-use crate::{Controller, farm::Leader, import::OldStore, journal::Journal};
+use crate::{Controller, farm::Leader, journal::Journal};
 use lockstep_api::{Error, Result};
+use lockstep_import::{Found, OldStore};
 use lockstep_state::{State, is_latest};
 use std::sync::Arc;
 use tokio::sync::OnceCell;
@@ -20,8 +21,8 @@ impl Unled {
         Self { state, earlier: None, farm: OnceCell::new() }
     }
 
-    pub fn of_earlier(state: State, store: Arc<OldStore>, head: Option<Vec<u8>>) -> Self {
-        Self { earlier: Some((store, head)), ..Self::of_log(state) }
+    pub fn of_earlier(Found { state, store, head, .. }: Found) -> Self {
+        Self { earlier: store.map(|store| (store, head)), ..Self::of_log(state) }
     }
 
     /// Fails if anybody has led since.

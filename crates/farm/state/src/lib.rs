@@ -26,7 +26,7 @@ pub use follower::{Follower, LOOK_GAP, is_latest, is_overwritten, salvage, stop_
 pub use format::{FIRST_FORMAT, is_snapshot, read_intact, seal, unseal};
 pub use lease::{LEASE, Lease, RENEWAL, Renewal};
 pub use records::{Records, Write, under};
-pub use state::{CLUSTERS, Candidate, HOSTS, REVOCATIONS, State};
+pub use state::{CLUSTERS, Candidate, HOSTS, REVOCATIONS, State, TOKENS};
 pub use writer::{Appender, Writer};
 
 use bytes::Bytes;

@@ -10,6 +10,8 @@ const TERMS_KEPT: usize = 1000;
 
 /// The folder of the records that say which tokens are revoked. Every epoch carries them on.
 pub const REVOCATIONS: &str = "revoked-1/";
+/// Teams' tokens, by their hashes.
+pub const TOKENS: &str = "tokens-1/";
 
 /// The folder of hosts' records.
 pub const HOSTS: &str = "host/";

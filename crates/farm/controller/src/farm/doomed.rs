@@ -2,8 +2,9 @@
 
 use super::{
     batches::verdicts::read_chunk,
+    date,
     late_writes::{Deleted, LATEST_WRITE},
-    leader::{Leader, date},
+    leader::Leader,
     state::{Batch, VerdictRecord, kept_folder, verdict_folders},
 };
 use crate::store::Write;

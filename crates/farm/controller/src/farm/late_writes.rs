@@ -1,7 +1,7 @@
 //! A write that a paused leader or a slow object store has begun can land after its folder was deleted.
 //! So the state lists what was lately deleted, and whoever leads deletes it again. None of those names is used twice.
 
-use super::leader::{Leader, date};
+use super::{date, leader::Leader};
 use crate::store::Write;
 use itertools::Itertools;
 use lockstep_api::{ClusterId, Result};

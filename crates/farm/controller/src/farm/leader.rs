@@ -12,13 +12,7 @@ use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream};
 use lockstep_api::link::HEARTBEAT;
 use lru::LruCache;
 use parking_lot::{Mutex, MutexGuard};
-use std::{
-    collections::HashMap,
-    num::NonZeroUsize,
-    panic::AssertUnwindSafe,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{collections::HashMap, num::NonZeroUsize, panic::AssertUnwindSafe, sync::Arc};
 use tokio::sync::{Notify, RwLock, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -64,11 +58,6 @@ pub struct Leader {
     pub(super) totals: Mutex<LruCache<String, Arc<tokio::sync::Mutex<Totals>>>>,
     /// Ends the term's tasks, links and requests.
     pub deposed: CancellationToken,
-}
-
-/// The date, from the Unix epoch.
-pub fn date() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 impl Leader {

@@ -57,12 +57,13 @@ pub use clusters::{inspector::Inspector, recording::Keeper, steering::Steering};
 pub use hosts::Hosts;
 pub use inventory::lacking;
 pub use late_writes::may_be_deleting;
-pub use leader::{Leader, date};
+pub use leader::Leader;
+pub use lockstep_store::date;
 pub use orders::{Moment, Sent, Try};
 pub use reach::stored_reach;
 pub use state::{Link, missing_upload, unknown_batch, unknown_cluster, uploads_of};
 pub use sweeper::drop_deleted;
-pub use teams::tokens::{keep_revocations, revoke};
+pub use teams::tokens::keep_revocations;
 pub use whereabouts::{drop_drain_deadlines, keep_whereabouts, recorded};
 
 use crate::{Controller, journal::Journal};

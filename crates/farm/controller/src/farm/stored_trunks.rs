@@ -1,6 +1,6 @@
 //! The farm's [catalog](lockstep_api::catalog) of stored trunks. Agents write and read the snapshots, and the leader deletes them.
 
-use super::leader::{Leader, date};
+use super::{date, leader::Leader};
 use crate::store::Write;
 use lockstep_api::{
     ClusterId, Object, Result,

@@ -3,7 +3,8 @@
 use super::{
     batches::{Batches, searches::Searches, verdicts::Verdicts},
     clusters::discard::discard_removed,
-    leader::{Leader, date},
+    date,
+    leader::Leader,
     state::{BATCH_FOLDER, BatchRecord, batch_key, by_chunk, host_key, loss_folder, proven_folder, recording_folder},
 };
 use crate::store::Write;

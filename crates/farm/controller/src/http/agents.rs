@@ -4,6 +4,7 @@ use super::{Leading, Reply, body_stream, files::FilePath, parcels::Desk};
 use crate::{
     farm::{Hosts, Leader, Link},
     identity,
+    journal::Journal,
 };
 use axum::{
     Extension, Json, Router,
@@ -90,7 +91,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket, seen: Option<Positio
         return;
     };
     if let Some(seen) = seen.filter(|_| leader.lasts())
-        && identity::hear_agent(&leader.journal, &agent.name, seen).await.is_err()
+        && hear_position(&leader.journal, &agent.name, seen).await.is_err()
     {
         return leader.deposed.cancel();
     }
@@ -187,6 +188,18 @@ async fn part_of_file(
     Ok(leader.objects().part_of_file(FilePath { digest }.digest()?, start..end).await?)
 }
 
+/// Halts the farm if an agent has seen what the store lacks. The commit fails if that is only a later leader's.
+async fn hear_position(journal: &Journal, host: &str, seen: Position) -> lockstep_api::Result<()> {
+    let checked = identity::check_against(&journal.state(), seen, &format!("to host {host}"));
+    if let Err(error) = &checked {
+        let farm = Some(seen.farm).filter(|farm| *farm != journal.state().farm);
+        journal
+            .write([identity::Halt { why: error.message.clone(), farm, is_partial: false, seen: Some(seen) }.begin()]);
+        journal.durable().await?;
+    }
+    checked
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -196,7 +209,7 @@ mod tests {
     async fn an_agent_is_told_no_position_while_what_its_joining_changed_is_not_stored() {
         let tell = async |leader: &Arc<Leader>| {
             let (link, mut outbox) = Link::new("a".to_owned(), <_>::default());
-            leader.journal.write(crate::farm::revoke("doubted"));
+            leader.journal.write(identity::revoke("doubted"));
             assert!(keep_telling(leader, &link).now_or_never().is_none() && outbox.try_recv().is_err());
         };
         crate::farm::tests::Stores::new().stalled_term(tell).await;

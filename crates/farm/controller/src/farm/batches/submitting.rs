@@ -4,7 +4,7 @@ use super::Batches;
 use crate::{
     farm::{
         clusters::steering::check_owner,
-        leader::date,
+        date,
         orders::Subject,
         state::{Batch, BatchRecord, Change},
     },

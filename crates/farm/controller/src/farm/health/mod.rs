@@ -4,7 +4,8 @@ mod runs;
 mod survey;
 
 use super::{
-    leader::{Leader, date},
+    date,
+    leader::Leader,
     state::{Cluster, Farm, Flaw, Health, Host, Loss, Origin, Peer, Recording, recording_key},
 };
 use crate::{source::Slot, store::Write};

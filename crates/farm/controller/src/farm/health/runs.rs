@@ -4,7 +4,8 @@
 
 use super::{is_replay, loss, peers};
 use crate::farm::{
-    leader::{Leader, date},
+    date,
+    leader::Leader,
     state::{Censuses, Cluster, Farm, Health, Loss, Origin, Ruling, Standing},
 };
 use itertools::Itertools;

@@ -9,7 +9,8 @@ mod misplaced;
 pub mod stuck;
 
 use super::{
-    leader::{Leader, date},
+    date,
+    leader::Leader,
     orders::Subject,
     state::{Cluster, Drain, Farm, HOST_FOLDER, Heard, Host, HostRecord, Link, Loss, Mail, Part, Standing},
 };

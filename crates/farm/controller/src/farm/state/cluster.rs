@@ -3,7 +3,7 @@
 use super::{loss::Loss, moves::Moves, reached::Reached, shared_read::SharedRead, uncommitted::Commit};
 use crate::source::Slot;
 use lockstep_api::{
-    ClusterId, Error, ErrorKind, Owner, Record, Team,
+    ClusterId, Owner, Record, Team,
     link::{PartLoad, PartState},
 };
 use lockstep_episode::{Episode, PlanNs};
@@ -11,10 +11,6 @@ use lockstep_placing::{Demand, Kind};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Instant};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
-
-pub fn unknown_cluster(id: ClusterId) -> Error {
-    ErrorKind::NotFound.because(format!("no cluster has the id {id}"))
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Origin {

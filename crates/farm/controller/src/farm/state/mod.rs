@@ -36,7 +36,7 @@ pub use backoff::Backoff;
 pub use batch::{
     BATCH_FOLDER, Batch, BatchRecord, CANCELLED, MAX_FINGERPRINTS, batch_key, missing_upload, unknown_batch, uploads_of,
 };
-pub use cluster::{Cluster, Life, Origin, Part, Standing, unknown_cluster};
+pub use cluster::{Cluster, Life, Origin, Part, Standing};
 pub use evidence::Censuses;
 pub use farm::Farm;
 pub use fitness::Fitness;
@@ -45,6 +45,7 @@ pub use host::{HOST_FOLDER, Host, HostRecord, host_key};
 pub use job::{Open, Pending, recording_folder, recording_key};
 pub use kept::{digest_of, kept_folder, kept_key, note_kept};
 pub use link::{Heard, Link, Mail, out_of_reach};
+pub use lockstep_store::unknown_cluster;
 pub use loss::Loss;
 pub use moves::{Drain, Gate};
 pub use plan::{Allowed, MovingPart, Plan};

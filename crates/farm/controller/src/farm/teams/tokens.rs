@@ -2,8 +2,8 @@
 
 use crate::{
     credentials::{Shown, wrong_token},
-    farm::leader::{Leader, date},
-    identity::Halt,
+    farm::{date, leader::Leader},
+    identity::{Halt, revoke},
     principal::Principal,
     store::Write,
 };
@@ -12,11 +12,9 @@ use lockstep_api::{
     ErrorKind, Position, Result,
     team::{Grant, NewToken, Token, new_token, token_id},
 };
-use lockstep_state::{REVOCATIONS, State};
+use lockstep_state::{REVOCATIONS, State, TOKENS};
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
-
-const FOLDER: &str = "tokens-1/";
 
 /// By their hashes.
 pub type Tokens = HashMap<String, (Token, Principal)>;
@@ -33,11 +31,6 @@ fn hash(token: &str) -> String {
     blake3::hash(token.as_bytes()).to_string()
 }
 
-/// The writes that revoke a token for good.
-pub fn revoke(hash: &str) -> [Write; 2] {
-    [Write::Delete(format!("{FOLDER}{hash}")), Write::put(format!("{REVOCATIONS}{hash}"), &())]
-}
-
 /// Gives a backup's state the revocations and sign-outs of the state that it replaces.
 pub fn keep_revocations(state: &mut State, replaced: &State) -> Result<()> {
     // Releases up to 9b1f49ad only deleted the token, so one of theirs that has gone since may have been revoked.
@@ -46,7 +39,7 @@ pub fn keep_revocations(state: &mut State, replaced: &State) -> Result<()> {
     let may_hide_one = at.date_us == 0 || at.epoch == replaced.position().epoch;
     let is_later = may_hide_one && replaced.follows(at) && !Halt::of(replaced)?.is_some_and(|halt| halt.is_partial);
     let (left, mut gone) =
-        (HashSet::<_>::from_iter(replaced.records.names(FOLDER)), state.records.all::<Stored>(FOLDER)?);
+        (HashSet::<_>::from_iter(replaced.records.names(TOKENS)), state.records.all::<Stored>(TOKENS)?);
     gone.retain(|(hash, token)| is_later && token.authority.is_none() && !left.contains(&**hash));
     let revoked = replaced.records.names(REVOCATIONS).chain(gone.iter().map(|(hash, _)| &**hash));
     state.records.apply(revoked.flat_map(revoke));
@@ -60,7 +53,7 @@ impl Leader {
     }
 
     pub(super) async fn load_tokens(&self) -> Result<()> {
-        let mut all = self.store().all::<Stored>(FOLDER).await?;
+        let mut all = self.store().all::<Stored>(TOKENS).await?;
         all.retain(|(_, token)| token.authority.is_none_or(|its| its == self.controller.credentials.authority.0));
         *self.tokens.lock() = all.into_iter().map(|(hash, token)| (hash, self.with_principal(token.about))).collect();
         Ok(())
@@ -93,7 +86,7 @@ impl Leader {
         let about = Token { id: token_id(&token), team, can, created_at_s: date().as_secs() };
         let mut tokens = self.tokens.lock();
         let stored = Stored { about: about.clone(), authority: Some(self.controller.credentials.authority.0) };
-        self.journal.write([Write::put(format!("{FOLDER}{}", hash(&token)), &stored)]);
+        self.journal.write([Write::put(format!("{TOKENS}{}", hash(&token)), &stored)]);
         tokens.insert(hash(&token), self.with_principal(about.clone()));
         Ok(NewToken { token, about })
     }
@@ -129,9 +122,9 @@ mod tests {
             let about =
                 Token { id: "t".into(), team: "red".parse().unwrap(), can: Default::default(), created_at_s: 0 };
             let mut backup = state(0, date_us);
-            backup.records.apply([Write::put(format!("{FOLDER}t"), &Stored { about, authority: None })]);
+            backup.records.apply([Write::put(format!("{TOKENS}t"), &Stored { about, authority: None })]);
             keep_revocations(&mut backup, &state(replaced_epoch, 2)).unwrap();
-            backup.records.has_any(FOLDER)
+            backup.records.has_any(TOKENS)
         };
         assert_eq!([is_kept(1, 1), is_kept(0, 1), is_kept(1, 0)], [true, false, false]);
     }

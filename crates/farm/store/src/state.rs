@@ -8,8 +8,9 @@ use super::{
 use bytes::Bytes;
 use futures_util::{FutureExt, TryStreamExt, future};
 use hyper::StatusCode;
+use lockstep_api::FarmId;
 use lockstep_api::{Error, ErrorKind, Result};
-use lockstep_state::{Bucket, is_snapshot};
+use lockstep_state::{Bucket, Records, State, is_snapshot};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use parking_lot::Mutex;
 use std::{
@@ -33,6 +34,15 @@ const RACERS: usize = 2;
 /// A follower whose connection has died must soon try another.
 const LIST_PATIENCE: Duration = Duration::from_secs(8);
 const RETRY_GAP: Duration = Duration::from_secs(1);
+
+/// The date, from the Unix epoch.
+pub fn date() -> Duration {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub fn new_farm() -> State {
+    State::new(FarmId(rand::random()), 0, Records::default(), date().as_secs())
+}
 
 struct StateObjects(Objects, Option<GivingUp>);
 
@@ -74,23 +84,23 @@ fn unfit(flaw: &str) -> Error {
 }
 
 impl Objects {
-    pub(crate) fn state(&self) -> Arc<dyn Bucket> {
+    pub fn state(&self) -> Arc<dyn Bucket> {
         Arc::new(StateObjects(self.patient(), None))
     }
 
     /// The same for a restore, which gives up an object that cannot be read for this long.
-    pub(crate) fn state_as_it_is(&self, patience: Duration) -> Arc<dyn Bucket> {
+    pub fn state_as_it_is(&self, patience: Duration) -> Arc<dyn Bucket> {
         Arc::new(StateObjects(self.clone(), Some(GivingUp { patience, failing: Mutex::default() })))
     }
 
     /// Makes ready for a first state of this size.
-    pub(crate) async fn begin(&self, state_bytes: usize) -> Result<()> {
+    pub async fn begin(&self, state_bytes: usize) -> Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
         folder.begin(state_bytes).await.map_err(not_stored)
     }
 
     /// Says how two writers can create one object, if they can. In a folder one system call does that.
-    pub(crate) async fn probe(&self) -> Result<Option<Error>> {
+    pub async fn probe(&self) -> Result<Option<Error>> {
         let probe = async || {
             let create = async || self.create(&PROBE.into(), Bytes::from_static(b"probe")).await;
             if create().await? && create().await? {
@@ -202,7 +212,7 @@ impl Bucket for StateObjects {
     }
 
     fn date(&self) -> Duration {
-        crate::farm::date()
+        date()
     }
 
     async fn short_of_room(&self) {

@@ -16,6 +16,7 @@
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
 
 mod archive;
+pub mod budget;
 mod copying;
 mod damage;
 mod deleting;
@@ -23,6 +24,9 @@ mod draft;
 mod ending;
 mod files;
 mod folder;
+pub mod identity;
+#[cfg(test)]
+mod idle;
 mod mark;
 mod old_log;
 mod results;
@@ -36,17 +40,17 @@ mod twins;
 mod unwritten;
 mod walking;
 
-pub(crate) use archive::Archive;
-pub(crate) use ending::Files;
+pub use archive::Archive;
+pub use ending::Files;
 pub use files::FILES;
 pub use folder::make_folder;
-pub(crate) use folder::{origin, unescape};
-pub(crate) use mark::Mark;
-pub(crate) use old_log::{Gap, OldListing, OldLog};
-pub(crate) use results::{Contents, Ending};
+pub use folder::{origin, unescape};
+pub use mark::Mark;
+pub use old_log::{Gap, OldListing, OldLog};
+pub use results::{Contents, Ending, unknown_cluster};
 pub use room::Sharing as DiskSharing;
-pub use state::STATE;
-pub(crate) use twins::twin_name;
+pub use state::{STATE, date, new_farm};
+pub use twins::twin_name;
 
 use bytes::Bytes;
 use damage::is_refusal;
@@ -82,7 +86,7 @@ const ENDINGS_AT_ONCE: usize = 256;
 pub struct Objects {
     store: twins::Twinned,
     /// The bytes of results, snapshots and uploads that have passed through this controller.
-    pub(crate) carried: Counter,
+    pub carried: Counter,
     signer: Option<Arc<dyn Signer>>,
     budget: Arc<streaming::Budget>,
     teams_budgets: Arc<streaming::TeamsBudgets>,
@@ -143,7 +147,7 @@ impl Objects {
         Ok(Self { signer, ..Self::new(store, None) })
     }
 
-    pub(crate) fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
+    pub fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
         let (damaged, checked_files, named_endings, flaw, writes, stopping) = Default::default();
         let (store, folder) = (twins::Twinned::new(store), folder.map(Arc::new));
         Self {
@@ -167,30 +171,30 @@ impl Objects {
         }
     }
 
-    pub(crate) fn space(&self) -> Option<lockstep_api::Space> {
+    pub fn space(&self) -> Option<lockstep_api::Space> {
         lockstep_api::Space::of(&self.folder.as_ref()?.path)
     }
 
     /// What tells the folder that is there now from any that takes its place.
-    pub(crate) async fn folder_now(&self) -> StateFolder {
+    pub async fn folder_now(&self) -> StateFolder {
         self.folder.as_ref()?.state_folder().await
     }
 
-    pub(crate) fn expect_folder(&self, found: StateFolder) {
+    pub fn expect_folder(&self, found: StateFolder) {
         self.folder.iter().for_each(|folder| folder.expect(Expected::Same(found)));
     }
 
-    pub(crate) fn expect_no_folder(&self) {
+    pub fn expect_no_folder(&self) {
         self.folder.iter().for_each(|folder| folder.expect(Expected::Nothing));
     }
 
-    pub(crate) async fn check_same_folder(&self) -> Result<()> {
+    pub async fn check_same_folder(&self) -> Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
         folder.check_same().await
     }
 
     /// Nothing is written or deleted while this fails.
-    pub(crate) async fn check_mounted(&self) -> Result<()> {
+    pub async fn check_mounted(&self) -> Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
         folder.check_mounted().await
     }
@@ -281,7 +285,7 @@ fn altered(path: &Path) -> Error {
 }
 
 /// Refuses what a later build stored, whose meaning may differ even if it parses.
-pub(crate) fn check_version(what: &str, version: u32, known: u32) -> Result<()> {
+pub fn check_version(what: &str, version: u32, known: u32) -> Result<()> {
     let why = || format!("{what} has format version {version}, and this build reads versions up to {known}");
     if version <= known { Ok(()) } else { Err(ErrorKind::Damaged.because(why())) }
 }
@@ -302,7 +306,7 @@ fn unless_gone(deleted: io::Result<()>) -> Result<()> {
 }
 
 /// Turns "not found" into `None`.
-pub(crate) fn found<T>(result: Result<T>) -> Result<Option<T>> {
+pub fn found<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

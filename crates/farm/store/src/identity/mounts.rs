@@ -1,6 +1,6 @@
 //! Mounts that a machine is set up to have. At a first start nothing else tells a bare mount point from a new folder.
 
-use crate::objects::unescape;
+use crate::unescape;
 use std::{
     fs,
     path::{Path, PathBuf},

@@ -57,7 +57,7 @@ impl Objects {
     }
 
     /// No lease calls back a request that is on its way to S3, so this waits for as long as its sender would have.
-    pub(crate) async fn outlast_requests(&self) {
+    pub async fn outlast_requests(&self) {
         if self.folder.is_none() {
             tokio::time::sleep(super::s3::PATIENCE).await;
         }

@@ -82,12 +82,12 @@ impl Pieces<'_> {
 
 impl Objects {
     /// For what a team's callers send. They have a budget of their own, so their pace holds up no agent and no other team.
-    pub(crate) fn for_team(&self, team: &Team) -> Self {
+    pub fn for_team(&self, team: &Team) -> Self {
         Self { budget: self.teams_budgets.lock().entry(team.clone()).or_default().clone(), ..self.clone() }
     }
 
     /// For a part of a body that must be in memory whole.
-    pub(crate) async fn room_to_hold(&self, bytes: u64) -> OwnedSemaphorePermit {
+    pub async fn room_to_hold(&self, bytes: u64) -> OwnedSemaphorePermit {
         let room = self.budget.bytes.clone().acquire_many_owned(bytes.min(BUDGET_BYTES as u64) as u32);
         room.await.expect("it is never closed")
     }

@@ -21,14 +21,14 @@ fn path(object: &Object) -> Path {
 }
 
 impl Objects {
-    pub(crate) async fn put_object(&self, object: &Object, body: ByteStream, can_be_remade: bool) -> Result<()> {
+    pub async fn put_object(&self, object: &Object, body: ByteStream, can_be_remade: bool) -> Result<()> {
         match object {
             Object::File(digest) => self.put_file(digest, body).await,
             _ => self.write_sealed(path(object), body, can_be_remade).await,
         }
     }
 
-    pub(crate) async fn object(&self, object: &Object) -> Result<ByteStream> {
+    pub async fn object(&self, object: &Object) -> Result<ByteStream> {
         match object {
             Object::File(digest) => self.file(digest).await,
             _ => {
@@ -39,7 +39,7 @@ impl Objects {
     }
 
     /// Its size with its seal, if it is there.
-    pub(crate) async fn stored_bytes(&self, object: &Object) -> Result<Option<u64>> {
+    pub async fn stored_bytes(&self, object: &Object) -> Result<Option<u64>> {
         let path = path(object);
         let object = found(self.patient().reading(&path, |_| false, || self.store.head(&path)).await)?;
         self.check_mounted().await.map(|()| object.map(|object| object.size))
@@ -55,12 +55,12 @@ impl Objects {
         Ok(all.filter_map(|it| it.location.to_string().try_into().ok()).collect())
     }
 
-    pub(crate) async fn url_to_read(&self, object: &Object) -> Option<String> {
+    pub async fn url_to_read(&self, object: &Object) -> Option<String> {
         self.sign(Method::GET, self.store.locate(path(object)).await, SignedUrlOptions::new()).await
     }
 
     /// It is good for one key, only while nothing has that key, and only for contents of the checksum that was given.
-    pub(crate) async fn url_to_write(&self, Writing { object, bytes, md5 }: &Writing) -> Option<String> {
+    pub async fn url_to_write(&self, Writing { object, bytes, md5 }: &Writing) -> Option<String> {
         let mut once = SignedUrlOptions::new().with_signed_header(IF_NONE_MATCH, HeaderValue::from_static("*"));
         if let Some(md5) = md5 {
             once = once.with_signed_header(HeaderName::from_static(MD5_HEADER), md5.parse().ok()?);

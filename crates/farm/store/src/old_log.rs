@@ -71,12 +71,12 @@ fn is_claim(object: &ObjectMeta) -> bool {
 }
 
 impl Objects {
-    pub(crate) fn old_log(&self, name: &str, log: u64) -> OldLog<'_> {
+    pub fn old_log(&self, name: &str, log: u64) -> OldLog<'_> {
         OldLog { objects: self, folder: Path::from_iter(["log", name, &log.to_string()]) }
     }
 
     /// The logs of this name that have more than claims, with the one that was last written to first.
-    pub(crate) async fn old_logs(&self, name: &str) -> Result<Vec<u64>> {
+    pub async fn old_logs(&self, name: &str) -> Result<Vec<u64>> {
         let mut objects = self.list(&Path::from_iter(["log", name])).await?;
         objects.retain(|object| !is_claim(object) && object.location.filename() != Some(LABEL));
         let logs = objects
@@ -85,7 +85,7 @@ impl Objects {
         Ok(logs.sorted().rev().map(|(_, log)| log).unique().collect())
     }
 
-    pub(crate) async fn drop_old_reserve(&self) {
+    pub async fn drop_old_reserve(&self) {
         if let Some(folder) = &self.folder {
             let _ = tokio::fs::remove_dir_all(folder.path.join("log/reserve")).await;
         }

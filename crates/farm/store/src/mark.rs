@@ -23,12 +23,12 @@ impl Mark {
 
 impl Objects {
     /// One that a person has emptied is there, and names no farm.
-    pub(crate) async fn mark(&self) -> Result<Option<Option<Mark>>> {
+    pub async fn mark(&self) -> Result<Option<Option<Mark>>> {
         let bytes = found(self.read_bytes(&MARK.into(), |_| false).await)?;
         Ok(bytes.map(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 
-    pub(crate) async fn put_mark(&self, farm: FarmId) -> Result<()> {
+    pub async fn put_mark(&self, farm: FarmId) -> Result<()> {
         let mark = Mark { version: VERSION, farm, count: 0 };
         if self.mark().await?.flatten() != Some(mark) {
             self.write_bytes(&MARK.into(), serde_json::to_vec(&mark)?).await?;

@@ -44,7 +44,7 @@ pub struct StoredFile {
 }
 
 impl Objects {
-    pub(crate) async fn archive(&self, cluster: ClusterId) -> Result<Archive> {
+    pub async fn archive(&self, cluster: ClusterId) -> Result<Archive> {
         let (output, mut files, mut wholes) = (self.output(cluster).await?, BTreeMap::new(), Vec::new());
         match output.archives {
             Contents::Inline(bytes) => {

@@ -60,7 +60,7 @@ fn watched(path: &Path, body: ByteStream, reading: &Arc<Mutex<Reading>>) -> Byte
 impl Objects {
     /// The names of all but the mark, which each leader makes, and trunks' snapshots, which are a cache. With them comes
     /// a line for each folder that cannot be listed.
-    pub(crate) async fn names(&self) -> Result<(Vec<String>, Vec<String>)> {
+    pub async fn names(&self) -> Result<(Vec<String>, Vec<String>)> {
         let (mut objects, mut names, mut unlisted) = (self.walk(OBJECTS), Vec::new(), Vec::new());
         while let Some(object) = objects.next().await {
             match object {
@@ -73,19 +73,19 @@ impl Objects {
     }
 
     /// The same objects, as if there were only those with these names.
-    pub(crate) async fn only(&self, is_shown: impl Fn(&str) -> bool) -> Result<Self> {
+    pub async fn only(&self, is_shown: impl Fn(&str) -> bool) -> Result<Self> {
         let hidden = self.names().await?.0.into_iter().filter(|name| !is_shown(name));
         Ok(Self { hidden: Arc::new(hidden.collect()), ..self.clone() })
     }
 
     /// Reads an object to its end unless it is not there, and copies it if there is a place for that.
     /// It may be altered on its way, so what no seal or name bears out must be read twice alike.
-    pub(crate) async fn pass_through(&self, name: &str, to: Option<&Self>) -> Result<Option<Passed>> {
+    pub async fn pass_through(&self, name: &str, to: Option<&Self>) -> Result<Option<Passed>> {
         self.pass_through_with(name, to, || ()).await
     }
 
     /// The same, with a call for each chunk that comes.
-    pub(crate) async fn pass_through_with(
+    pub async fn pass_through_with(
         &self,
         name: &str,
         to: Option<&Self>,
@@ -123,15 +123,15 @@ impl Objects {
         }
     }
 
-    pub(crate) async fn whole(&self, name: &str) -> Result<Option<Bytes>> {
+    pub async fn whole(&self, name: &str) -> Result<Option<Bytes>> {
         Ok(found(self.patient().read_bytes(&path_of(name)?, is_refusal).await)?.map(Bytes::from))
     }
 
-    pub(crate) async fn put_whole(&self, name: &str, bytes: Bytes) -> Result<()> {
+    pub async fn put_whole(&self, name: &str, bytes: Bytes) -> Result<()> {
         self.put(&path_of(name)?, bytes).await
     }
 
-    pub(crate) async fn delete_named(&self, lease: &Lease, name: &str) -> Result<()> {
+    pub async fn delete_named(&self, lease: &Lease, name: &str) -> Result<()> {
         self.delete(lease, &path_of(name)?).await
     }
 }

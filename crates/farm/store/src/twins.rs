@@ -125,23 +125,23 @@ impl ObjectStore for Twinned {
 
 impl Objects {
     /// Where a restore puts its twins. In a folder, no deletion outlasts its lease.
-    pub(crate) fn twins(&self, epoch: u64) -> Option<Self> {
+    pub fn twins(&self, epoch: u64) -> Option<Self> {
         let (budget, writes, stopping) = (self.budget.clone(), self.writes.clone(), self.stopping.clone());
         self.folder.is_none().then(|| Self { budget, writes, stopping, ..Self::new(self.store.twins(epoch), None) })
     }
 
-    pub(crate) async fn mark_twins_whole(&self, epoch: u64) -> lockstep_api::Result<()> {
+    pub async fn mark_twins_whole(&self, epoch: u64) -> lockstep_api::Result<()> {
         self.put_whole(&format!("{WHOLE}/{epoch}"), <_>::default()).await
     }
 
     /// It needs no lease, since those names never come back.
-    pub(crate) async fn delete_twins_before(&self, epoch: u64) -> lockstep_api::Result<()> {
+    pub async fn delete_twins_before(&self, epoch: u64) -> lockstep_api::Result<()> {
         let earlier = self.list(&FOLDER.into()).await?.into_iter().filter(|twin| epoch_in(twin) < Some(epoch));
         self.delete_all(earlier.map(|twin| twin.location).collect()).await
     }
 
     /// Those of a restore that was cut short count for nothing.
-    pub(crate) async fn delete_unfinished_twins(&self, epoch: u64) -> lockstep_api::Result<()> {
+    pub async fn delete_unfinished_twins(&self, epoch: u64) -> lockstep_api::Result<()> {
         if self.list(&WHOLE.into()).await?.iter().any(|mark| epoch_in(mark) == Some(epoch)) {
             return Ok(());
         }
@@ -150,7 +150,7 @@ impl Objects {
     }
 
     /// Has the twins of this state's last restore count, if any are left.
-    pub(crate) fn find_twins<'a>(&'a self, state: &State) -> impl Future<Output = lockstep_api::Result<()>> + use<'a> {
+    pub fn find_twins<'a>(&'a self, state: &State) -> impl Future<Output = lockstep_api::Result<()>> + use<'a> {
         self.find_twins_in(state.position().epoch, state.restored_at_s().is_some())
     }
 

@@ -5,10 +5,9 @@ use super::{
     ending::{self, ENDING, Files, RECORD, Read, STATUS},
     found, missing, seal,
 };
-use crate::farm::unknown_cluster;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{
-    ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Object, Record, Result,
+    ByteStream, Cluster, ClusterId, ClusterState, Error, ErrorKind, Object, Record, Result,
     link::{self, Upload, part_of},
 };
 use lockstep_state::Lease;
@@ -71,6 +70,10 @@ struct Stamped<'a> {
     batch_stamp: Option<u64>,
 }
 
+pub fn unknown_cluster(id: ClusterId) -> Error {
+    ErrorKind::NotFound.because(format!("no cluster has the id {id}"))
+}
+
 fn folder_of(cluster: ClusterId) -> Path {
     Path::from(format!("{RESULTS}/{cluster}"))
 }
@@ -102,7 +105,7 @@ impl Objects {
     }
 
     /// The names of a cluster's objects, unless they cannot be read.
-    pub(crate) async fn result_names(&self, cluster: ClusterId) -> Result<Option<Vec<String>>> {
+    pub async fn result_names(&self, cluster: ClusterId) -> Result<Option<Vec<String>>> {
         let name = |object: &ObjectMeta| object.location.filename().map(str::to_owned);
         Ok(self.results_if_readable(cluster).await?.map(|objects| objects.iter().filter_map(name).collect()))
     }
@@ -115,7 +118,7 @@ impl Objects {
         }
     }
 
-    pub(crate) async fn output(&self, cluster: ClusterId) -> Result<Output> {
+    pub async fn output(&self, cluster: ClusterId) -> Result<Output> {
         let ((status, inline, objects), kind) = (self.handed_in(cluster).await?, Upload::Output.as_str());
         if let Some(inline) = inline {
             return Ok(Output { archives: Contents::Inline(link::expand_output(&inline)?), lost: Vec::new() });
@@ -136,11 +139,7 @@ impl Objects {
     }
 
     /// The parts that have handed in their output, unless that cannot be read. The first may owe the warp log too.
-    pub(crate) async fn parts_with_output(
-        &self,
-        cluster: ClusterId,
-        keeps_warps: bool,
-    ) -> Result<Option<HashSet<u64>>> {
+    pub async fn parts_with_output(&self, cluster: ClusterId, keeps_warps: bool) -> Result<Option<HashSet<u64>>> {
         let Some(objects) = self.results_if_readable(cluster).await? else { return Ok(None) };
         let lacks_warps = keeps_warps && numbered(&objects, Upload::Warps.as_str()).is_empty();
         Ok(Some(
@@ -149,7 +148,7 @@ impl Objects {
     }
 
     /// The longest warp log that a part handed in. After a failure, a part that had nothing to do may lack the last warps.
-    pub(crate) async fn warps(&self, cluster: ClusterId) -> Result<Option<Contents>> {
+    pub async fn warps(&self, cluster: ClusterId) -> Result<Option<Contents>> {
         let mut objects = match self.handed_in(cluster).await {
             // The log is of use without the status.
             Err(error) if error.kind == ErrorKind::Damaged => self.list(&folder_of(cluster)).await?,
@@ -165,7 +164,7 @@ impl Objects {
         paths.iter().try_for_each(|path| self.check_not_damaged(path)).map(|()| Contents::Objects(paths))
     }
 
-    pub(crate) fn read_contents(&self, contents: Contents) -> ByteStream {
+    pub fn read_contents(&self, contents: Contents) -> ByteStream {
         let (objects, paths) = match contents {
             Contents::Inline(bytes) => return stream::iter([Ok(bytes)]).boxed(),
             Contents::Objects(paths) => (self.clone(), paths),
@@ -177,7 +176,7 @@ impl Objects {
         bodies.try_flatten().boxed()
     }
 
-    pub(crate) async fn put_ending(
+    pub async fn put_ending(
         &self,
         status: &Cluster,
         batch_stamp: Option<u64>,
@@ -196,12 +195,12 @@ impl Objects {
     }
 
     /// The last ending that a leader stored whole.
-    pub(crate) async fn ending(&self, cluster: ClusterId) -> Result<Option<Ending>> {
+    pub async fn ending(&self, cluster: ClusterId) -> Result<Option<Ending>> {
         self.patient().last_ending(cluster).await
     }
 
     /// The same for an attempt at an episode. That can be run again, so one that stays unreadable is done without.
-    pub(crate) async fn ending_of_attempt(&self, cluster: ClusterId) -> Result<Option<Ending>> {
+    pub async fn ending_of_attempt(&self, cluster: ClusterId) -> Result<Option<Ending>> {
         match self.ending(cluster).await {
             Err(_) if self.folder.is_none() && self.works().await => {
                 tokio::time::sleep(ENDING_PATIENCE).await;
@@ -222,7 +221,7 @@ impl Objects {
     }
 
     /// The status that a verdict points to, with its size, unless that is over `most_bytes`.
-    pub(crate) async fn status_in_term(
+    pub async fn status_in_term(
         &self,
         cluster: ClusterId,
         term: u64,
@@ -239,22 +238,22 @@ impl Objects {
         Ok(status.map(|status| (status.value, status.bytes)))
     }
 
-    pub(crate) async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
+    pub async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
         Ok(self.latest(cluster, &self.list(&folder_of(cluster)).await?, STATUS).await?.value)
     }
 
-    pub(crate) async fn belonging(&self, cluster: ClusterId) -> Result<Belonging> {
+    pub async fn belonging(&self, cluster: ClusterId) -> Result<Belonging> {
         let objects = self.list(&folder_of(cluster)).await?;
         let is_ambiguous = endings(&objects, STATUS).len() > 1 && !self.named_endings.lock().contains_key(&cluster);
         Ok(Belonging { is_ambiguous, ..self.latest(cluster, &objects, STATUS).await?.value })
     }
 
-    pub(crate) async fn record(&self, cluster: ClusterId) -> Result<Record> {
+    pub async fn record(&self, cluster: ClusterId) -> Result<Record> {
         Ok(self.latest(cluster, &self.list(&folder_of(cluster)).await?, RECORD).await?.value)
     }
 
     /// Those of these clusters whose report, record or output is missing or damaged.
-    pub(crate) async fn lacking_results(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
+    pub async fn lacking_results(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
         let lacks =
             async |objects: &Self, cluster| match tokio::try_join!(objects.record(cluster), objects.output(cluster)) {
                 Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(true),
@@ -269,7 +268,7 @@ impl Objects {
     }
 
     /// Those of these clusters that lack an object which their ending names, as that of a failed one does.
-    pub(crate) async fn lacking_named(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
+    pub async fn lacking_named(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
         let look = async |cluster| {
             let objects = self.list(&folder_of(cluster)).await?;
             let names = self.latest::<Cluster>(cluster, &objects, STATUS).await?.files.handed_in.unwrap_or_default();
@@ -282,7 +281,7 @@ impl Objects {
     }
 
     /// Those of these clusters that warped and ended well, and have no warp log.
-    pub(crate) async fn lacking_warps(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
+    pub async fn lacking_warps(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
         let look = async |cluster| {
             let objects = self.list(&folder_of(cluster)).await?;
             let Read::<Cluster> { value: status, files, .. } = self.latest(cluster, &objects, STATUS).await?;
@@ -294,15 +293,15 @@ impl Objects {
     }
 
     /// Takes all the endings that a store names, in place of any others.
-    pub(crate) fn name_endings(&self, terms: HashMap<ClusterId, u64>) {
+    pub fn name_endings(&self, terms: HashMap<ClusterId, u64>) {
         *self.named_endings.lock() = terms;
     }
 
-    pub(crate) fn name_ending(&self, cluster: ClusterId, term: u64) {
+    pub fn name_ending(&self, cluster: ClusterId, term: u64) {
         self.named_endings.lock().insert(cluster, term);
     }
 
-    pub(crate) fn forget_ending(&self, cluster: ClusterId) {
+    pub fn forget_ending(&self, cluster: ClusterId) {
         self.named_endings.lock().remove(&cluster);
     }
 
@@ -354,7 +353,7 @@ impl Objects {
     }
 
     /// The clusters whose results are all from between two dates.
-    pub(crate) async fn results_from(&self, dates_s: &Range<u64>) -> Result<HashSet<ClusterId>> {
+    pub async fn results_from(&self, dates_s: &Range<u64>) -> Result<HashSet<ClusterId>> {
         Ok(self.names_from(RESULTS, dates_s).await?.filter_map(|id| id.parse().ok()).collect())
     }
 
@@ -367,7 +366,7 @@ impl Objects {
         self.delete_results(&Lease::UNENDING, vec![cluster]).await
     }
 
-    pub(crate) async fn delete_results(&self, lease: &Lease, clusters: Vec<ClusterId>) -> Result<()> {
+    pub async fn delete_results(&self, lease: &Lease, clusters: Vec<ClusterId>) -> Result<()> {
         if clusters.is_empty() {
             return Ok(());
         }

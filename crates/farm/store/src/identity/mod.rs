@@ -10,9 +10,9 @@ mod notes;
 
 pub use notes::Notes;
 
-use crate::{farm::revoke, journal::Journal, objects::Mark, store::Write};
+use crate::Mark;
 use lockstep_api::{Error, ErrorKind, FarmId, Position, Result};
-use lockstep_state::{REVOCATIONS, Records, State};
+use lockstep_state::{REVOCATIONS, Records, State, TOKENS, Write};
 use notes::Memory;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -72,8 +72,13 @@ pub fn has_forgotten(state: &State, farm: FarmId) -> bool {
     state.records.get(&forgotten_key(farm)) == Ok(Some(()))
 }
 
+/// The writes that revoke a token for good.
+pub fn revoke(hash: &str) -> [Write; 2] {
+    [Write::Delete(format!("{TOKENS}{hash}")), Write::put(format!("{REVOCATIONS}{hash}"), &())]
+}
+
 pub fn holds_work(records: &Records) -> bool {
-    ["batch/", "cluster/", "ended/", "tokens-1/", "shares-1/"].into_iter().any(|folder| records.has_any(folder))
+    ["batch/", "cluster/", "ended/", TOKENS, "shares-1/"].into_iter().any(|folder| records.has_any(folder))
 }
 
 /// Fails unless a state has all that somebody has seen.
@@ -87,17 +92,6 @@ pub fn check_against(state: &State, seen: Position, place: &str) -> Result<()> {
     } else {
         Err(refusal(format!("farm {farm} was last served {place}"), farm, Some(state.farm)))
     }
-}
-
-/// Halts the farm if an agent has seen what the store lacks. The commit fails if that is only a later leader's.
-pub async fn hear_agent(journal: &Journal, host: &str, seen: Position) -> Result<()> {
-    let checked = check_against(&journal.state(), seen, &format!("to host {host}"));
-    if let Err(error) = &checked {
-        let farm = Some(seen.farm).filter(|farm| *farm != journal.state().farm);
-        journal.write([Halt { why: error.message.clone(), farm, is_partial: false, seen: Some(seen) }.begin()]);
-        journal.durable().await?;
-    }
-    checked
 }
 
 /// What a controller has seen in one place.
@@ -163,7 +157,7 @@ impl Identity {
         Ok(self)
     }
 
-    pub(crate) fn has_given_up(&self, farm: FarmId) -> bool {
+    pub fn has_given_up(&self, farm: FarmId) -> bool {
         self.forgotten.contains(&farm) || self.deleted.contains(&farm)
     }
 
@@ -181,7 +175,7 @@ impl Identity {
     }
 
     /// Fails if a farm has been seen that is not given up, and is not just this one before its import.
-    pub(crate) fn check_nothing_else_was_seen(&self, held: Option<FarmId>) -> Result<()> {
+    pub fn check_nothing_else_was_seen(&self, held: Option<FarmId>) -> Result<()> {
         let counts = |seen: &Position| !self.yields(seen.farm, held) && (seen.entry > 0 || Some(seen.farm) != held);
         let Some((Position { farm, .. }, place)) = self.seen().find(|(seen, _)| counts(seen)) else { return Ok(()) };
         Err(refusal(format!("farm {farm} was last served {place}"), farm, held))
@@ -205,12 +199,12 @@ impl Identity {
         }
     }
 
-    pub(crate) fn check_can_note(&self) -> Result<()> {
+    pub fn check_can_note(&self) -> Result<()> {
         self.witnesses.iter().try_for_each(|witness| witness.notes.check_writable())
     }
 
     /// Fails if anything shows that objects with no state have had one.
-    pub(crate) fn check_absent(&self, mark: Option<Mark>, former: Option<FarmId>) -> Result<()> {
+    pub fn check_absent(&self, mark: Option<Mark>, former: Option<FarmId>) -> Result<()> {
         if self.seen().any(|(seen, _)| seen.entry > 0) {
             self.check_nothing_else_was_seen(mark.map(|mark| mark.farm))?;
         }
@@ -220,7 +214,7 @@ impl Identity {
     }
 
     /// Fails unless a state may be served.
-    pub(crate) fn check(&self, state: &State) -> Result<()> {
+    pub fn check(&self, state: &State) -> Result<()> {
         if self.forgotten.contains(&state.farm) {
             let why = format!("--forget-farm names farm {}, whose store is there", state.farm);
             return Err(ErrorKind::BadInput.because(format!("{why}. Leave that out, or delete the store")));
@@ -236,20 +230,20 @@ impl Identity {
     }
 
     /// Whether a restore has halted a state that no node is known to have seen beyond.
-    pub(crate) fn is_only_being_restored(&self, state: &State) -> bool {
+    pub fn is_only_being_restored(&self, state: &State) -> bool {
         matches!(Halt::of(state), Ok(Some(Halt { farm: None, is_partial: false, seen: None, .. })))
             && self.check_notes(state).is_ok()
     }
 
     /// What this controller has seen in this very store and the state lacks.
-    pub(crate) fn lost_from(&self, state: &State) -> Option<Position> {
+    pub fn lost_from(&self, state: &State) -> Option<Position> {
         let mut here = self.memories().filter(|(memory, _)| memory.is_of_this_store).map(|(memory, _)| memory.position);
         here.find(|seen| seen.farm == state.farm && !self.has_given_up(seen.farm) && !state.follows(*seen))
     }
 
     /// The writes that begin a term on a state that may be served. Other nodes learn from them what was given up, and
     /// a restored state what was revoked after its backup.
-    pub(crate) fn opening(&self, state: &State) -> Vec<Write> {
+    pub fn opening(&self, state: &State) -> Vec<Write> {
         let given_up = self.forgotten.iter().chain(&self.deleted).copied().chain(*self.idle.lock());
         let given_up = given_up.filter(|farm| *farm != state.farm).map(forget);
         given_up.chain(self.lost_revocations(state)).chain([Halt::end()]).collect()
@@ -271,20 +265,20 @@ impl Identity {
     }
 
     /// The writes that revoke what this controller has seen revoked, and a state has not.
-    pub(crate) fn lost_revocations(&self, state: &State) -> Vec<Write> {
+    pub fn lost_revocations(&self, state: &State) -> Vec<Write> {
         let mut lost = self.revoked(state);
         state.records.names(REVOCATIONS).for_each(|hash| _ = lost.remove(hash));
         lost.iter().flat_map(|hash| revoke(hash)).collect()
     }
 
-    pub(crate) fn note_beginning(&self, state: &State) {
+    pub fn note_beginning(&self, state: &State) {
         if state.records.is_empty() {
             *self.idle.lock() = Some(state.farm);
         }
     }
 
     /// Takes a state that may be served.
-    pub(crate) fn remember(&self, state: &State) {
+    pub fn remember(&self, state: &State) {
         self.idle.lock().take_if(|idle| *idle == state.farm && holds_work(&state.records));
         let revoked = self.revoked(state).into_iter().chain(state.records.names(REVOCATIONS).map(str::to_owned));
         let memory = Memory { position: state.position(), revoked: revoked.collect(), is_of_this_store: true };
@@ -292,12 +286,12 @@ impl Identity {
     }
 
     /// It blocks.
-    pub(crate) fn write_last_notes(&self) {
+    pub fn write_last_notes(&self) {
         self.witnesses.iter().for_each(Witness::write);
     }
 
     /// Waits no longer than this, and not at all while an earlier write hangs, so that a stalled disk stops no farm.
-    pub(crate) async fn write_notes_within(&self, patience: Duration) {
+    pub async fn write_notes_within(&self, patience: Duration) {
         if !self.is_stalled.load(Relaxed) && tokio::time::timeout(patience, self.write_notes()).await.is_err() {
             tracing::warn!("the disk of this controller's note has stalled, so commits are confirmed without it");
             self.is_stalled.store(true, Relaxed);
@@ -310,7 +304,7 @@ impl Identity {
         self.is_stalled.store(false, Relaxed);
     }
 
-    pub(crate) async fn keep_noting(&self) -> Infallible {
+    pub async fn keep_noting(&self) -> Infallible {
         loop {
             self.write_notes().await;
             tokio::time::sleep(NOTE_GAP).await;

@@ -1,7 +1,7 @@
 //! What a controller remembers of its farm, away from the disks that the farm is on.
 
 use super::mounts;
-use crate::objects::{check_version, origin};
+use crate::{check_version, origin};
 use itertools::Itertools;
 use lockstep_api::{ErrorKind, FarmId, Position, Result};
 use serde::{Deserialize, Serialize};

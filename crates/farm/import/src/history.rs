@@ -4,14 +4,10 @@
 //! histories, and a person must choose.
 
 use super::{StoresMark, store::MARK};
-use crate::{
-    Objects,
-    identity::holds_work,
-    objects::{Gap, OldListing, OldLog, found},
-};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{Error, ErrorKind, Result};
 use lockstep_state::{LEASE, Records};
+use lockstep_store::{Gap, Objects, OldListing, OldLog, found, identity::holds_work};
 use serde::Deserialize;
 
 const ENTRIES_AT_ONCE: usize = 16;

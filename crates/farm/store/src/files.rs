@@ -76,7 +76,7 @@ impl Objects {
     }
 
     /// The date at which a file was stored, if it is there.
-    pub(crate) async fn file_date_s(&self, digest: &str) -> Result<Option<u64>> {
+    pub async fn file_date_s(&self, digest: &str) -> Result<Option<u64>> {
         Ok(self.look(digest).await?.as_ref().map(date_s))
     }
 
@@ -86,7 +86,7 @@ impl Objects {
     }
 
     /// The same, but only for a file that is not known to be damaged. A small one is read to see, once.
-    pub(crate) async fn intact_file_date_s(&self, digest: &str) -> Result<Option<u64>> {
+    pub async fn intact_file_date_s(&self, digest: &str) -> Result<Option<u64>> {
         let Some(object) = self.look(digest).await? else { return Ok(None) };
         if self.damage_of(digest, &object).is_none() && object.size <= MOST_BYTES_CHECKED {
             self.check_file(digest).await?;
@@ -95,7 +95,7 @@ impl Objects {
     }
 
     /// Whether a file that was missing or damaged is worth fetching again.
-    pub(crate) async fn is_file_back(&self, digest: &str) -> Result<bool> {
+    pub async fn is_file_back(&self, digest: &str) -> Result<bool> {
         let Some(object) = self.look(digest).await? else { return Ok(false) };
         if self.damage_of(digest, &object).flatten().is_some_and(|found| found.elapsed() > RECHECK_GAP) {
             self.check_file(digest).await?;
@@ -120,7 +120,7 @@ impl Objects {
     }
 
     /// One of these files that is not there or is known to be damaged, if any is.
-    pub(crate) async fn missing_file(&self, digests: Vec<String>) -> Result<Option<String>> {
+    pub async fn missing_file(&self, digests: Vec<String>) -> Result<Option<String>> {
         let look = |digest: String| async move {
             let is_there = self.look(&digest).await?.is_some_and(|it| self.damage_of(&digest, &it).flatten().is_none());
             Ok((!is_there).then_some(digest))
@@ -129,7 +129,7 @@ impl Objects {
     }
 
     /// Whoever fetches it checks it too. One that is damaged counts as missing from then on, so that callers send it again.
-    pub(crate) async fn file(&self, digest: &str) -> Result<ByteStream> {
+    pub async fn file(&self, digest: &str) -> Result<ByteStream> {
         let (path, objects, digest) = (file(digest), self.clone(), digest.to_owned());
         let object = self.note_refusal(&digest, self.get(&path).await).await?;
         let (meta, mut hasher) = (object.meta.clone(), blake3::Hasher::new());
@@ -156,18 +156,18 @@ impl Objects {
         Ok(chunks.filter_map(check).boxed())
     }
 
-    pub(crate) async fn file_bytes(&self, digest: &str) -> Result<u64> {
+    pub async fn file_bytes(&self, digest: &str) -> Result<u64> {
         let path = file(digest);
         Ok(self.reading(&path, is_refusal, || self.store.head(&path)).await?.size)
     }
 
-    pub(crate) async fn part_of_file(&self, digest: &str, bytes: Range<u64>) -> Result<bytes::Bytes> {
+    pub async fn part_of_file(&self, digest: &str, bytes: Range<u64>) -> Result<bytes::Bytes> {
         let path = file(digest);
         let part = self.reading(&path, is_refusal, || self.store.get_range(&path, bytes.clone())).await;
         self.note_refusal(digest, part).await
     }
 
-    pub(crate) async fn put_file(&self, digest: &str, body: ByteStream) -> Result<()> {
+    pub async fn put_file(&self, digest: &str, body: ByteStream) -> Result<()> {
         self.write(file(digest), upload::checked(digest, body), true).await?;
         // S3 dates objects to the second.
         self.checked_files.lock().remove(digest);
@@ -175,36 +175,36 @@ impl Objects {
     }
 
     /// Stores a value as a file, and gives its digest.
-    pub(crate) async fn put_value(&self, value: &impl Serialize) -> Result<String> {
+    pub async fn put_value(&self, value: &impl Serialize) -> Result<String> {
         self.put_json(serde_json::to_vec(value)?).await
     }
 
-    pub(crate) async fn put_json(&self, json: Vec<u8>) -> Result<String> {
+    pub async fn put_json(&self, json: Vec<u8>) -> Result<String> {
         self.put_by_digest(&FILES.into(), json).await
     }
 
     /// Its owner waits for one that is damaged and nothing is given up, so any failure may count as that.
-    pub(crate) async fn value<T: DeserializeOwned + Send + 'static>(&self, digest: &str) -> Result<T> {
+    pub async fn value<T: DeserializeOwned + Send + 'static>(&self, digest: &str) -> Result<T> {
         self.read_by_digest(&FILES.into(), digest, is_failure).await
     }
 
     /// The digests of the files that were stored between two dates.
-    pub(crate) async fn files_from(&self, dates_s: &Range<u64>) -> Result<Vec<String>> {
+    pub async fn files_from(&self, dates_s: &Range<u64>) -> Result<Vec<String>> {
         let old = self.list(&FILES.into()).await?.into_iter().filter(|file| dates_s.contains(&date_s(file)));
         let names = old.filter_map(|file| file.location.filename().map(str::to_owned));
         Ok(names.filter(|name| upload::is_digest(name)).collect())
     }
 
-    pub(crate) async fn has_files(&self) -> Result<bool> {
+    pub async fn has_files(&self) -> Result<bool> {
         Ok(!self.list(&FILES.into()).await?.is_empty())
     }
 
     /// Deletes what a controller was still writing when it was killed, before a date. It is named `<digest>#<n>`.
-    pub(crate) async fn delete_unfinished_files(&self, lease: &Lease, before_s: u64) -> Result<()> {
+    pub async fn delete_unfinished_files(&self, lease: &Lease, before_s: u64) -> Result<()> {
         self.delete_drafts(lease, FILES, upload::is_digest, Duration::from_secs(before_s)).await
     }
 
-    pub(crate) async fn delete_unfinished_snapshots(&self, lease: &Lease, before: Duration) -> Result<()> {
+    pub async fn delete_unfinished_snapshots(&self, lease: &Lease, before: Duration) -> Result<()> {
         self.delete_drafts(lease, "v1/snapshots", |name| name.ends_with(super::seal::EXTENSION), before).await
     }
 
@@ -231,7 +231,7 @@ impl Objects {
         unless_gone(delete.await)
     }
 
-    pub(crate) async fn delete_file(&self, lease: &Lease, digest: &str) -> Result<()> {
+    pub async fn delete_file(&self, lease: &Lease, digest: &str) -> Result<()> {
         self.checked_files.lock().remove(digest);
         self.delete(lease, &file(digest)).await
     }
@@ -240,20 +240,20 @@ impl Objects {
 /// What belongs to one batch, and goes with it.
 impl Objects {
     /// Stores JSON, and gives its digest.
-    pub(crate) async fn put_in_batch(&self, batch: &str, json: Vec<u8>) -> Result<String> {
+    pub async fn put_in_batch(&self, batch: &str, json: Vec<u8>) -> Result<String> {
         self.put_by_digest(&folder_of(batch), json).await
     }
 
     /// Stores a search's state, and a spare. Each snapshot soon goes, so a copy that lists the objects before it reads them
     /// may get none, but the spare's name stays. Each term has its own, which a deposed leader cannot set back.
-    pub(crate) async fn put_snapshot(&self, batch: &str, term: u64, json: Vec<u8>) -> Result<String> {
+    pub async fn put_snapshot(&self, batch: &str, term: u64, json: Vec<u8>) -> Result<String> {
         let spare = folder_of(batch).join(format!("{SPARE}-{term}.{}", seal::EXTENSION));
         let stored = tokio::join!(self.write_sealed_bytes(&spare, json.clone()), self.put_in_batch(batch, json));
         stored.0.and(stored.1)
     }
 
     /// A batch's snapshot or spare by its name, with its digest.
-    pub(crate) async fn snapshot(&self, batch: &str, name: &str) -> Result<(String, Box<RawValue>)> {
+    pub async fn snapshot(&self, batch: &str, name: &str) -> Result<(String, Box<RawValue>)> {
         if !name.starts_with(SPARE) {
             return Ok((name.to_owned(), self.in_batch(batch, name).await?));
         }
@@ -262,7 +262,7 @@ impl Objects {
         Ok((blake3::hash(spare.get().as_bytes()).to_string(), spare))
     }
 
-    pub(crate) async fn snapshot_or_its_spare(&self, batch: &str, digest: &str) -> Result<Box<RawValue>> {
+    pub async fn snapshot_or_its_spare(&self, batch: &str, digest: &str) -> Result<Box<RawValue>> {
         let damage = match self.in_batch(batch, digest).await {
             Err(error) if error.kind == ErrorKind::Damaged => error,
             read => return read,
@@ -277,27 +277,27 @@ impl Objects {
         Err(damage)
     }
 
-    pub(crate) async fn in_batch<T: DeserializeOwned + Send + 'static>(&self, batch: &str, digest: &str) -> Result<T> {
+    pub async fn in_batch<T: DeserializeOwned + Send + 'static>(&self, batch: &str, digest: &str) -> Result<T> {
         self.read_by_digest(&folder_of(batch), digest, is_refusal).await
     }
 
     /// The names of a search's snapshots, and of its spares.
-    pub(crate) async fn snapshots(&self, batch: &str) -> Result<(Vec<String>, Vec<String>)> {
+    pub async fn snapshots(&self, batch: &str) -> Result<(Vec<String>, Vec<String>)> {
         let objects = self.list(&folder_of(batch)).await?;
         let names = objects.iter().filter_map(|object| object.location.filename()).map(str::to_owned);
         Ok(names.partition(|name| !name.starts_with(SPARE)))
     }
 
     /// The batches' folders whose objects are all from between two dates.
-    pub(crate) async fn batches_from(&self, dates_s: &Range<u64>) -> Result<Vec<String>> {
+    pub async fn batches_from(&self, dates_s: &Range<u64>) -> Result<Vec<String>> {
         Ok(self.names_from(BATCHES, dates_s).await?.collect())
     }
 
-    pub(crate) async fn delete_in_batch(&self, lease: &Lease, batch: &str, digest: &str) -> Result<()> {
+    pub async fn delete_in_batch(&self, lease: &Lease, batch: &str, digest: &str) -> Result<()> {
         self.delete(lease, &format!("{}/{digest}", folder_of(batch)).into()).await
     }
 
-    pub(crate) async fn delete_batch(&self, lease: &Lease, batch: &str) -> Result<()> {
+    pub async fn delete_batch(&self, lease: &Lease, batch: &str) -> Result<()> {
         self.delete_folder(lease, &folder_of(batch)).await?;
         self.flush_deletions(BATCHES).await
     }

@@ -11,6 +11,9 @@
 mod embedded;
 mod etcd;
 mod history;
+#[cfg(test)]
+#[path = "../../store/src/idle.rs"]
+mod idle;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -18,17 +21,14 @@ mod tests;
 pub use etcd::EtcdTls;
 pub use store::OldStore;
 
-use crate::{
-    Lasting, Objects,
-    election::new_farm,
-    farm,
-    identity::{foreign_objects, has_forgotten, holds_work, refusal},
-    objects::Mark,
-    unled::Unled,
-};
 use history::{History, Logged};
 use lockstep_api::{ErrorKind, FarmId, Result};
 use lockstep_state::{FIRST_FORMAT, LEASE, Records, State, Write};
+use lockstep_store::{
+    Mark, Objects, date,
+    identity::{Identity, foreign_objects, has_forgotten, holds_work, refusal},
+    new_farm,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{
@@ -67,7 +67,7 @@ impl Earlier {
             && !path.metadata().is_ok_and(|file| file.len() == TOMBSTONE.len() as u64)
     }
 
-    pub(crate) fn is_one_controllers(&self) -> bool {
+    pub fn is_one_controllers(&self) -> bool {
         matches!(self.0, Place::File(_))
     }
 
@@ -109,22 +109,14 @@ pub enum Outlook {
 
 pub struct Found {
     pub state: State,
-    store: Option<Arc<OldStore>>,
-    head: Option<Vec<u8>>,
+    pub store: Option<Arc<OldStore>>,
+    pub head: Option<Vec<u8>>,
     stored: Records,
 }
 
-impl Found {
-    pub fn into_unled(self) -> Unled {
-        match self.store {
-            Some(store) => Unled::of_earlier(self.state, store, self.head),
-            None => Unled::of_log(self.state),
-        }
-    }
-}
-
 pub struct Import<'a> {
-    lasting: &'a Lasting,
+    earlier: Option<&'a Earlier>,
+    identity: &'a Identity,
     objects: &'a Objects,
     log_owner: &'a str,
     /// A file can be open only once.
@@ -148,12 +140,12 @@ async fn edit_head(store: &OldStore, old: Option<&[u8]>, imported: Option<FarmId
 }
 
 impl<'a> Import<'a> {
-    pub fn new(lasting: &'a Lasting, objects: &'a Objects, log_owner: &'a str) -> Self {
-        Self { lasting, objects, log_owner, opened: Weak::new(), silence: None, is_settled: false }
+    pub fn new(earlier: Option<&'a Earlier>, identity: &'a Identity, objects: &'a Objects, log_owner: &'a str) -> Self {
+        Self { earlier, identity, objects, log_owner, opened: Weak::new(), silence: None, is_settled: false }
     }
 
     async fn open(&mut self) -> Result<Option<Arc<OldStore>>> {
-        let store = match (&self.lasting.earlier, self.opened.upgrade()) {
+        let store = match (self.earlier, self.opened.upgrade()) {
             (Some(Earlier(Place::Etcd(store))), _) => store.clone(),
             (_, Some(store)) => store,
             (Some(Earlier(Place::File(path))), _) if Earlier::is_in(path) => {
@@ -174,7 +166,7 @@ impl<'a> Import<'a> {
 
     /// Finds what a farm here should begin with. It writes nothing.
     pub async fn read(&mut self, mark: Option<Option<Mark>>) -> Result<Outlook> {
-        let (identity, silence) = (&self.lasting.identity, self.silence.take());
+        let (identity, silence) = (self.identity, self.silence.take());
         let store = self.open().await?;
         let mut found = Found { state: new_farm(), store: store.clone(), head: None, stored: Records::default() };
         if let Some(store) = store {
@@ -206,7 +198,7 @@ impl<'a> Import<'a> {
             identity.check_may_be_new().and_then(|()| identity.check_can_note())?;
         } else {
             // A later copy of the store may have had later terms, and named objects by them.
-            state.term = state.term.max(farm::date().as_micros() as u64);
+            state.term = state.term.max(date().as_micros() as u64);
         }
         state.farm = own.map(|own| own.farm).filter(|farm| !identity.has_given_up(*farm)).unwrap_or(state.farm);
         Ok(Outlook::Ready(found.into()))
@@ -220,7 +212,7 @@ impl<'a> Import<'a> {
     ) -> Result<()> {
         let held = own.map(|own| own.farm);
         let flaw = match (mark, own) {
-            (Some(Some(mark)), _) if Some(mark.farm) != held && !self.lasting.identity.has_given_up(mark.farm) => {
+            (Some(Some(mark)), _) if Some(mark.farm) != held && !self.identity.has_given_up(mark.farm) => {
                 let help = "If an earlier release has kept that farm, give the --etcd or --data that it had";
                 return Err(ErrorKind::Unavailable.because(format!("{}. {help}", foreign_objects(mark.farm, held))));
             }
@@ -272,7 +264,7 @@ impl<'a> Import<'a> {
         let records = if let Some(store) = unfenced.await { store.records().await? } else { Records::default() };
         if holds_work(&records) {
             let (farm, own) = (state.farm, records.get::<StoresMark>(MARK)?.map(|own| own.farm));
-            let is_given_up = |own| has_forgotten(state, own) || self.lasting.identity.has_given_up(own);
+            let is_given_up = |own| has_forgotten(state, own) || self.identity.has_given_up(own);
             if let Some(own) = own.filter(|own| *own != farm && !is_given_up(*own)) {
                 let help = "If the two have shared their objects, give this one a copy of `v1/`, with `v1/mark` empty";
                 let refusal = refusal(format!("--etcd or --data holds farm {own}"), own, Some(farm));
@@ -286,7 +278,7 @@ impl<'a> Import<'a> {
                 )));
             }
         }
-        if let Some(Earlier(Place::File(path))) = &self.lasting.earlier {
+        if let Some(Earlier(Place::File(path))) = self.earlier {
             leave_tombstone(path).unwrap_or_else(|error| tracing::warn!(%error, "cannot keep earlier releases out"));
         }
         self.is_settled = true;
@@ -298,7 +290,7 @@ impl<'a> Import<'a> {
 fn last_submission(records: &Records) -> Result<Duration> {
     let batches = records.all::<Value>("batch/")?;
     let dates = batches.iter().filter_map(|(_, batch)| batch["submitted_at_ns"].as_u64()).map(Duration::from_nanos);
-    Ok(dates.filter(|date| *date <= farm::date()).max().unwrap_or_default())
+    Ok(dates.filter(|submitted| *submitted <= date()).max().unwrap_or_default())
 }
 
 fn leave_tombstone(path: &Path) -> io::Result<()> {
