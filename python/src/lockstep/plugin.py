@@ -16,6 +16,7 @@ from .cluster import Cluster
 from .commands import ending_with
 from .errors import ClusterEnded, LockstepError
 from .farm import Farm, _flags
+from .kubernetes import Kubectl
 from .watch import Findings, Watches
 
 LINES_SHOWN = 40
@@ -202,6 +203,12 @@ def cluster(request: pytest.FixtureRequest, _lockstep_boots: _Boots, _lockstep_w
         yield fork
         if request.node.stash[_HAS_FAILED]:
             fork._remove(awaits_host=False)
+
+
+@pytest.fixture
+def kubectl(cluster: Cluster) -> Kubectl:
+    """Runs this machine's kubectl on the test's ``cluster``, which a ``[kubernetes]`` table has made."""
+    return Kubectl(cluster)
 
 
 def _judge_all(item: pytest.Item) -> None:

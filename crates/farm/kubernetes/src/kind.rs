@@ -4,15 +4,19 @@
 
 use crate::{
     patches::{self, JsonPatch, Patch},
+    software,
     steps::text_of,
 };
 use lockstep_episode::{GuestFile, Invalid, Kubernetes, Source, plain_path};
+use lockstep_node_plan::Software;
 use serde::{Deserialize, de::IgnoredAny};
 use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
 };
+
+pub const PROXY_MODES: [&str; 2] = ["iptables", "nftables"];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -32,6 +36,7 @@ pub struct Layout {
     pub api_port: Option<u16>,
     pub feature_gates: BTreeMap<String, bool>,
     pub runtime_config: BTreeMap<String, String>,
+    pub software: Software,
 }
 
 #[derive(Default)]
@@ -59,7 +64,7 @@ struct File {
     kubeadm_config_patches: Vec<String>,
     #[serde(rename = "kubeadmConfigPatchesJSON6902")]
     json_patches: Vec<JsonPatch>,
-    containerd_config_patches: Vec<IgnoredAny>,
+    containerd_config_patches: Vec<String>,
     #[serde(rename = "containerdConfigPatchesJSON6902")]
     containerd_json_patches: Vec<IgnoredAny>,
 }
@@ -141,6 +146,7 @@ impl Layout {
             return Err(Invalid::new("control_planes", "the cluster has no control plane", "give it one, or three"));
         }
         let common = patches::read(&file.kubeadm_config_patches, &file.json_patches)?;
+        let software = software::of(asked, &file.containerd_config_patches)?;
         let File { name, networking, feature_gates, runtime_config, .. } = file;
         let is_dual_stack = match asked.ip_family.as_deref().or(networking.ip_family.as_deref()).unwrap_or("ipv4") {
             "ipv4" => false,
@@ -156,6 +162,10 @@ impl Layout {
                 ));
             }
         };
+        if let Some(mode) = asked.proxy_mode.as_ref().filter(|mode| !PROXY_MODES.contains(&mode.as_str())) {
+            let help = format!("use {}", PROXY_MODES.join(" or "));
+            return Err(Invalid::new("proxy_mode", format!("`proxy_mode` cannot be {mode}"), help));
+        }
         let subnets = |v4: &str, v6: &str| if is_dual_stack { format!("{v4},{v6}") } else { v4.to_owned() };
         Ok(Self {
             is_dual_stack,
@@ -163,10 +173,11 @@ impl Layout {
             nodes: nodes.into_iter().map(|node| node.resolve(&common, asked)).collect::<Result<_, _>>()?,
             pod_subnet: networking.pod_subnet.unwrap_or(subnets("10.244.0.0/16", "fd00:10:244::/56")),
             service_subnet: networking.service_subnet.unwrap_or(subnets("10.96.0.0/16", "fd00:10:96::/112")),
-            proxy_mode: networking.kube_proxy_mode.unwrap_or("iptables".into()),
+            proxy_mode: asked.proxy_mode.clone().or(networking.kube_proxy_mode).unwrap_or("iptables".into()),
             api_port: chosen_port(networking.api_server_port),
             feature_gates,
             runtime_config,
+            software,
         })
     }
 }
@@ -193,7 +204,6 @@ impl File {
         let lacking = [
             ("disableDefaultCNI", *disable_default_cni, "remove it: the default network enforces NetworkPolicy"),
             ("dnsSearch", !dns_search.is_empty(), "remove it"),
-            ("containerdConfigPatches", !file.containerd_config_patches.is_empty(), from_images),
             ("containerdConfigPatchesJSON6902", !file.containerd_json_patches.is_empty(), from_images),
         ];
         match lacking.into_iter().find(|(_, is_asked_for, _)| *is_asked_for) {
@@ -236,6 +246,11 @@ impl Mount {
     fn resolve(&self, folder: &Path) -> Result<GuestFile, Invalid> {
         let refuse =
             |what: &str, help| refusal(format!("`extraMounts` has {}, {what}", self.host_path.display()), help);
+        let path = plain_path(&self.container_path);
+        if Path::new(&path).starts_with("/etc/containerd") {
+            let help = "remove the mount: pods get what is in `images`, under the same names";
+            return Err(refuse("to configure containerd", help));
+        }
         let source = folder.join(&self.host_path).canonicalize();
         let source = source
             .map_err(|error| refuse(&format!("which cannot be read: {error}"), "make it, or remove the mount"))?;
@@ -252,7 +267,7 @@ impl Mount {
             ));
         }
         text_of(&source)?;
-        Ok(GuestFile { path: plain_path(&self.container_path), source: Source::Local(source) })
+        Ok(GuestFile { path, source: Source::Local(source) })
     }
 }
 

@@ -101,14 +101,14 @@ pub fn configure(
     patches::apply(&node.patches, &mut documents)?;
     documents.iter().try_for_each(check)?;
     let join = documents.pop().expect("it was just added");
-    Ok(plan::Node { name: member.name.clone(), address, init: documents, join })
+    Ok(plan::Node { name: member.name.clone(), address, init: documents, join, software: layout.software.clone() })
 }
 
 /// Refuses what a patch has asked for and a node cannot do.
 fn check(document: &Value) -> Result<(), Invalid> {
     let allowed: [(&str, &[&str]); 7] = [
         ("/cgroupDriver", &["cgroupfs"]),
-        ("/mode", &["iptables", "nftables"]),
+        ("/mode", &kind::PROXY_MODES),
         ("/nodeRegistration/name", &[]),
         ("/etcd/external", &[]),
         ("/etcd/local/imageTag", &[]),

@@ -8,6 +8,7 @@ mod kind;
 mod kubeadm;
 mod node_image;
 mod patches;
+mod software;
 mod staging;
 mod steps;
 mod supply;
@@ -20,7 +21,6 @@ pub use supply::Supplier;
 use kind::{Layout, Role};
 use lockstep_episode::{Invalid, Kubernetes, KubernetesMembers, Member, limits::MAX_MEMBERS, member_address};
 use lockstep_node_plan::{self as plan, API_PORT, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
-use oci_spec::distribution::Reference;
 use std::{collections::BTreeMap, net::SocketAddrV4};
 
 /// With a version after it, the name of a node's image that is yet to be built or found in the cache.
@@ -35,6 +35,15 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
     let address = |index: usize| member_address(index as u16);
     let is_control_plane = |index: &usize| layout.nodes[*index].role == Role::ControlPlane;
     let control_planes = Vec::from_iter((0..nodes.len()).filter(is_control_plane));
+    let (on_time, late_control_planes): (Vec<_>, _) = control_planes.iter().partition(|it| nodes[**it].start_ns == 0);
+    if on_time.first() != control_planes.first() {
+        let first = &nodes[control_planes[0]].name;
+        return Err(Invalid::new(
+            "start",
+            format!("{first} makes the cluster, and cannot be late"),
+            "name another node",
+        ));
+    }
     let balancer = (control_planes.len() > 1).then(|| Member {
         image: nodes[0].image.clone(),
         image_name: nodes[0].image_name.clone(),
@@ -50,6 +59,7 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
     let cluster = plan::Cluster {
         name: layout.name.clone(),
         control_planes: control_planes.iter().copied().map(address).collect(),
+        late_control_planes: late_control_planes.into_iter().map(address).collect(),
         api: address(api),
         registry: address(nodes.len() + balancer.iter().len()),
         pod_subnets,
@@ -62,9 +72,10 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
         ports.extend(node.ports.iter().map(|(outer, inner)| (*outer, SocketAddrV4::new(address(index), *inner))));
     }
     let (test, install) = steps::lay_out(asked)?;
-    let test_plan = plan::Test { nodes: nodes.iter().map(|node| node.name.clone()).collect(), install, ports };
+    let awaited = nodes.iter().filter(|node| node.start_ns == 0).map(|node| node.name.clone());
+    let test_plan = plan::Test { nodes: awaited.collect(), install, ports };
     // A cluster is ready in about half of this. The test waits for a slower boot.
-    let booted_ns = (45 + 15 * control_planes.len() as u64) * SECOND_NS;
+    let booted_ns = (45 + 15 * on_time.len() as u64) * SECOND_NS;
     let late = [
         (Member::new(REGISTRY, [""; 0]), Plan::Registry(image_names(asked)?)),
         (test, Plan::Test(cluster.clone(), test_plan)),
@@ -113,6 +124,7 @@ fn named_nodes(asked: &Kubernetes, layout: &Layout) -> Result<Vec<Member>, Inval
             zone: asked.zones.iter().cycle().nth(nth).cloned(),
             ..asked.node.clone()
         };
+        member.start_ns = asked.starts_ns.get(&member.name).copied().unwrap_or(0);
         member.files.extend(node.files.iter().cloned());
         if !has_image {
             let version = asked.version.as_deref().or(node.version.as_deref()).unwrap_or(DEFAULT_VERSION);
@@ -123,18 +135,15 @@ fn named_nodes(asked: &Kubernetes, layout: &Layout) -> Result<Vec<Member>, Inval
         }
         members.push(member);
     }
-    Ok(members)
+    let names = Vec::from_iter(members.iter().map(|member| &*member.name));
+    match asked.starts_ns.keys().find(|name| !names.contains(&name.as_str())) {
+        Some(name) => {
+            Err(Invalid::new("start", format!("no node is named {name}"), format!("use {}", names.join(", "))))
+        }
+        None => Ok(members),
+    }
 }
 
 fn image_names(asked: &Kubernetes) -> Result<Vec<String>, Invalid> {
-    for name in &asked.images {
-        if let Err(error) = name.parse::<Reference>() {
-            return Err(Invalid::new(
-                "images",
-                format!("`{name}` is no name of an image: {error}"),
-                "write it as a pod does",
-            ));
-        }
-    }
-    Ok(asked.images.clone())
+    asked.images.iter().map(|name| software::image("images", name).map(|_| name.clone())).collect()
 }

@@ -6,7 +6,9 @@ use crate::{
     node_image, plan_of, staging,
 };
 use lockstep_episode::{Episode, GuestFile, Member, Source};
-use lockstep_node_plan::{PROGRAM, Plan, archive_path, manifests_path};
+use lockstep_node_plan::{
+    PROGRAM, Plan, RELEASED_PROGRAMS, RELEASES, Software, archive_path, manifests_path, system_image_path,
+};
 use lockstep_oci::Images;
 use std::{
     collections::{HashMap, HashSet},
@@ -19,7 +21,8 @@ use std::{
 
 static NODE_PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/lockstep-node"));
 /// The test gets these from the nodes' image, in place of its own.
-const TOOLS: [&str; 2] = ["/usr/local/bin/kubectl", "/usr/local/bin/helm"];
+const TOOLS: [&str; 2] = ["kubectl", "helm"];
+const PROGRAMS: &str = "/usr/local/bin";
 
 pub struct Supplier<'a> {
     /// For what takes long to make.
@@ -66,10 +69,30 @@ impl<'a> Supplier<'a> {
     pub fn give_node_images(&self, episode: &mut Episode) -> io::Result<()> {
         for member in episode.members.iter_mut().filter(|member| member.image.is_none()) {
             if let Some(version) = member.image_name.as_ref().and_then(|name| name.strip_prefix(NODE_IMAGE)) {
-                let key = node_image::key(version)?;
-                let image = self.lasting.get(&key, |path| node_image::build(version, None, path, self.tell))?;
-                member.image = Some(Source::Local(image));
+                member.image = Some(Source::Local(self.node_image(version)?));
             }
+        }
+        Ok(())
+    }
+
+    fn node_image(&self, version: &str) -> io::Result<PathBuf> {
+        self.lasting.get(&node_image::key(version)?, |path| node_image::build(version, None, path, self.tell))
+    }
+
+    fn program(&self) -> io::Result<PathBuf> {
+        let key = format!("program-{}", blake3::hash(NODE_PROGRAM));
+        self.lasting.get(&key, |path| fs::write(path, NODE_PROGRAM).and_then(|()| finish_program(path)))
+    }
+
+    async fn give_software(&self, node: &mut Member, software: &Software, images: &mut Images) -> io::Result<()> {
+        for version in &software.upgrades {
+            let (image, path) = (self.node_image(version)?, format!("{RELEASES}/{version}"));
+            if lacks(node, &path) {
+                give(node, &path, self.programs_of(&image, "release", &RELEASED_PROGRAMS)?);
+            }
+        }
+        for (part, name) in &software.system_images {
+            give(node, &system_image_path(part), self.archive(name, images).await?);
         }
         Ok(())
     }
@@ -80,7 +103,8 @@ impl<'a> Supplier<'a> {
         for member in episode.members.iter_mut().filter(|member| lacks(member, PROGRAM)) {
             match plan_of(member) {
                 None => continue,
-                Some(Plan::Node(..) | Plan::Balancer(_)) => {}
+                Some(Plan::Node(_, node)) => self.give_software(member, &node.software, images).await?,
+                Some(Plan::Balancer(_)) => {}
                 Some(Plan::Registry(names)) => {
                     for (nth, name) in names.iter().enumerate() {
                         give(member, &archive_path(nth), self.archive(name, images).await?);
@@ -96,9 +120,7 @@ impl<'a> Supplier<'a> {
                     }
                 }
             }
-            let key = format!("program-{}", blake3::hash(NODE_PROGRAM));
-            let write = |path: &Path| fs::write(path, NODE_PROGRAM).and_then(|()| finish_program(path));
-            give(member, PROGRAM, self.lasting.get(&key, write)?);
+            give(member, PROGRAM, self.program()?);
         }
         Ok(())
     }
@@ -131,25 +153,30 @@ impl<'a> Supplier<'a> {
     }
 
     fn give_tools(&self, test: &mut Member, image: &Path) -> io::Result<()> {
-        let found = if image.is_dir() { image.join("index.json").metadata() } else { image.metadata() }?;
-        let key = format!("tools-{}-{}-{}.{}", found.dev(), found.ino(), found.ctime(), found.ctime_nsec());
-        let name = |tool: &'static str| Path::new(tool).file_name().expect("it is a file's path");
-        let folder = self.lasting.get(&key, |folder| {
-            fs::create_dir(folder)?;
-            for tool in TOOLS {
-                let unpacked = lockstep_oci::find(image, &folder.with_file_name("unpacked"), tool.as_ref())?;
-                let lacking =
-                    || io::Error::other(format!("it has no {tool}\n help: build it with `lockstep node-image`"));
-                fs::copy(unpacked.ok_or_else(lacking)?, folder.join(name(tool)))?;
-                finish_program(&folder.join(name(tool)))?;
-            }
-            Ok(())
-        })?;
-        for tool in TOOLS {
-            if lacks(test, tool) {
-                give(test, tool, folder.join(name(tool)));
+        let folder = self.programs_of(image, "tools", &TOOLS)?;
+        for (tool, path) in TOOLS.map(|tool| (tool, format!("{PROGRAMS}/{tool}"))) {
+            if lacks(test, &path) {
+                give(test, &path, folder.join(tool));
             }
         }
         Ok(())
+    }
+
+    /// A folder with these programs of a node's image. `label` stands for their names.
+    fn programs_of(&self, image: &Path, label: &str, names: &[&str]) -> io::Result<PathBuf> {
+        let found = if image.is_dir() { image.join("index.json").metadata() } else { image.metadata() }?;
+        let key = format!("{label}-{}-{}-{}.{}", found.dev(), found.ino(), found.ctime(), found.ctime_nsec());
+        self.lasting.get(&key, |folder| {
+            fs::create_dir(folder)?;
+            for name in names {
+                let path = Path::new(PROGRAMS).join(name);
+                let unpacked = lockstep_oci::find(image, &folder.with_file_name("unpacked"), &path)?;
+                let lacking =
+                    || io::Error::other(format!("it has no {name}\n help: build it with `lockstep node-image`"));
+                fs::copy(unpacked.ok_or_else(lacking)?, folder.join(name))?;
+                finish_program(&folder.join(name))?;
+            }
+            File::open(folder)?.set_modified(fixed_time())
+        })
     }
 }

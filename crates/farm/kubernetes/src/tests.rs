@@ -228,3 +228,62 @@ fn what_a_kind_file_cannot_have_is_refused_by_name() {
         assert!(error.message.contains(name) && error.line == Some(2), "{text}: {error}");
     }
 }
+
+#[test]
+fn a_late_node_is_not_awaited() {
+    let late = "start = { kind-control-plane3 = '200s', kind-worker2 = '150s' }";
+    let episode = load(&format!("[kubernetes]\ncontrol_planes = 3\nworkers = 2\n{late}"));
+    let starts = Vec::from_iter(episode.members[..5].iter().map(|member| member.start_ns / SECOND_NS));
+    assert_eq!(starts, [0, 0, 200, 0, 150]);
+    assert_eq!(test_of(&episode).1.nodes, ["kind-control-plane", "kind-control-plane2", "kind-worker"]);
+    assert_eq!(node(&episode, 0).0.late_control_planes, [member_address(2)]);
+}
+
+#[test]
+fn mistakes_about_nodes_are_refused_at_their_lines() {
+    let cases = [
+        ("start = { kind-worker = '9s' }", "no node is named kind-worker"),
+        ("start = { kind-control-plane = '9s' }", "cannot be late"),
+        ("upgrades = ['1.40.0']", "no node for Kubernetes 1.40.0"),
+        ("proxy_mode = 'ipvs'", "cannot be ipvs"),
+        ("system_images = { apiserver = 'acme/api:1' }", "no image `apiserver`"),
+        ("system_images = { etcd = 'acme/etcd:latest' }", "is no version"),
+    ];
+    for (keys, message) in cases {
+        let error = load_with(&format!("[kubernetes]\n{keys}"), "").unwrap_err();
+        assert!(error.message.contains(message) && error.line == Some(2), "{keys}: {error}");
+    }
+}
+
+#[test]
+fn patches_for_containerd_may_only_say_where_registries_are() {
+    let patched = |settings: &[&str]| {
+        let patches = settings.iter().map(|it| format!("[plugins.'io.containerd.grpc.v1.cri']\n{it}"));
+        of_kind_file(&format!("containerdConfigPatches: {}", json!(Vec::from_iter(patches))))
+    };
+    let episode = patched(&[
+        "registry.config_path = '/etc/containerd/certs.d'",
+        "registry.mirrors.'localhost:5001'.endpoint = ['http://replaced:1']",
+        "registry.mirrors.'localhost:5001'.endpoint = ['http://kind-registry:5000']",
+        "registry.mirrors.'*'.endpoint = ['https://a:1/v2', 'https://b:1']",
+        "registry.configs.'a:1'.tls.insecure_skip_verify = true",
+    ]);
+    let mirror = |url, is_verified| json!({ "url": url, "is_verified": is_verified });
+    let mirrors = json!({
+        "_default": [mirror("https://a:1/v2", false), mirror("https://b:1", true)],
+        "localhost:5001": [mirror("http://kind-registry:5000", true)],
+    });
+    assert_eq!(json!(node(&episode.unwrap(), 0).1.software.mirrors), mirrors);
+    for (setting, name) in [
+        ("containerd.snapshotter = 'native'", "snapshotter"),
+        ("registry.config_path = '/elsewhere'", "config_path"),
+        ("registry.configs.a.auth.username = 'b'", "auth.username"),
+        ("registry.mirrors.'../a'.endpoint = []", "../a"),
+    ] {
+        let error = patched(&[setting]).unwrap_err();
+        assert!(error.message.contains(name), "{setting}: {error}");
+    }
+    let mounted =
+        "nodes: [{ extraMounts: [{ hostPath: crds, containerPath: /etc/containerd/certs.d, readOnly: true }] }]";
+    assert!(of_kind_file(mounted).unwrap_err().message.contains("to configure containerd"));
+}

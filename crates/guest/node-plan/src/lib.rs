@@ -13,6 +13,15 @@ use std::{
 
 /// Where members have the program.
 pub const PROGRAM: &str = "/lockstep/lockstep-node";
+/// Under this name on a node, it takes that to another release.
+pub const UPGRADE: &str = "/lockstep/upgrade";
+/// Under this name in the test, it aims a fault at pods.
+pub const HIT_PODS: &str = "/lockstep/hit-pods";
+/// On a node, each folder in this has the programs of a further release.
+pub const RELEASES: &str = "/lockstep/releases";
+/// The programs that differ from one release to the next.
+pub const RELEASED_PROGRAMS: [&str; 7] =
+    ["kubeadm", "kubelet", "kubectl", "kube-proxy", "kube-apiserver", "kube-controller-manager", "kube-scheduler"];
 /// It holds a member's [`Plan`], as JSON.
 pub const PLAN_VARIABLE: &str = "LOCKSTEP_NODE_PLAN";
 /// Where nodes and the test have the administrator's credentials.
@@ -43,6 +52,8 @@ pub struct Cluster {
     pub name: String,
     /// The first makes the cluster.
     pub control_planes: Vec<Ipv4Addr>,
+    /// Those of them that start later, and without which it is made.
+    pub late_control_planes: Vec<Ipv4Addr>,
     /// The balancer, or else the only control plane.
     pub api: Ipv4Addr,
     pub registry: Ipv4Addr,
@@ -60,6 +71,24 @@ pub struct Node {
     pub init: Vec<Value>,
     /// The document for `kubeadm join`.
     pub join: Value,
+    pub software: Software,
+}
+
+/// What a node has besides its image.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Software {
+    /// The versions in [`RELEASES`] that Lockstep supplies.
+    pub upgrades: Vec<String>,
+    /// For a part of the cluster such as `etcd`, the name of the image at its [`system_image_path`].
+    pub system_images: BTreeMap<String, String>,
+    /// For a registry's name or `_default`, where else to ask for an image that the episode's registry lacks.
+    pub mirrors: BTreeMap<String, Vec<Mirror>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mirror {
+    pub url: String,
+    pub is_verified: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,4 +137,8 @@ pub fn manifests_path(nth: usize) -> String {
 /// Where the registry has the image at this place of its plan.
 pub fn archive_path(nth: usize) -> String {
     format!("/lockstep/images/{nth}.tar")
+}
+
+pub fn system_image_path(part: &str) -> String {
+    format!("/lockstep/system-images/{part}.tar")
 }

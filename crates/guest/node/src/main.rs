@@ -5,6 +5,7 @@
 mod api;
 mod balancer;
 mod credentials;
+mod hit_pods;
 mod node;
 mod programs;
 mod registry;
@@ -12,8 +13,11 @@ mod routes;
 mod test;
 
 use anyhow::{Context, Result};
-use lockstep_node_plan::{PLAN_VARIABLE, Plan};
-use std::env;
+use lockstep_node_plan::{HIT_PODS, PLAN_VARIABLE, Plan, UPGRADE};
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
@@ -28,6 +32,13 @@ async fn main() {
 async fn run() -> Result<i32> {
     if env::var_os("CNI_COMMAND").is_some() {
         return node::plugin::run();
+    }
+    let called = PathBuf::from(env::args_os().next().unwrap_or_default());
+    let is_called = |path: &str| called.file_name() == Path::new(path).file_name();
+    if is_called(UPGRADE) {
+        return node::releases::upgrade().await.map(|()| 0);
+    } else if is_called(HIT_PODS) {
+        return hit_pods::run().await.map(|()| 0);
     }
     let plan = env::var(PLAN_VARIABLE).context("only a member that a [kubernetes] table has made can run this")?;
     match serde_json::from_str(&plan)? {

@@ -1,7 +1,7 @@
 //! Running other programs, and writing the files that they read.
 
 use anyhow::{Context, Result, ensure};
-use lockstep_node_plan::PLAN_VARIABLE;
+use lockstep_node_plan::{PLAN_VARIABLE, PROGRAM};
 use std::{
     ffi::OsStr,
     fs::{self, File},
@@ -51,6 +51,14 @@ pub fn write(path: impl AsRef<Path>, contents: impl AsRef<[u8]>) -> Result<()> {
         fs::rename(&draft, path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Gives this program a further name.
+pub fn link_as(path: impl AsRef<Path>) -> Result<()> {
+    if !path.as_ref().is_symlink() {
+        std::os::unix::fs::symlink(PROGRAM, path)?;
+    }
+    Ok(())
 }
 
 pub fn remove_folder(path: impl AsRef<Path>) -> Result<()> {

@@ -7,7 +7,7 @@ use super::{
     members,
     syntax::{EpisodeFile, MemberTable},
     test::TestTable,
-    values::{At, OneOrMany, Size, Word},
+    values::{At, Duration, OneOrMany, Size, Word},
     vars::Vars,
 };
 use crate::{Invalid, Member};
@@ -32,8 +32,19 @@ pub struct KubernetesTable {
     version: Option<At<String>>,
     /// An archive that `lockstep node-image` has built, or its name in a registry, in place of `version`.
     node_image: Option<At<PathBuf>>,
+    /// Further releases that each node has, and to which /lockstep/upgrade takes it.
+    #[serde(default)]
+    upgrades: Vec<At<String>>,
+    /// Images to run in place of the node's own, as in { etcd = "registry.k8s.io/etcd:3.6.5-0" }.
+    #[serde(default)]
+    system_images: BTreeMap<String, At<String>>,
+    /// When late nodes boot, as in { kind-worker3 = "150s" }. The install does not wait for them.
+    #[serde(default)]
+    start: BTreeMap<String, Duration>,
     /// "dual" gives pods and Services IPv6 too. Default: "ipv4".
     ip_family: Option<String>,
+    /// kube-proxy's mode, "iptables" or "nftables". Default: "iptables".
+    proxy_mode: Option<At<String>>,
     /// The images that pods use, by their names.
     #[serde(default)]
     images: Vec<At<String>>,
@@ -93,7 +104,12 @@ pub struct Kubernetes {
     pub workers: Option<u16>,
     pub control_planes: Option<u16>,
     pub version: Option<String>,
+    pub upgrades: Vec<String>,
+    pub system_images: BTreeMap<String, String>,
+    /// By the names of nodes.
+    pub starts_ns: BTreeMap<String, u64>,
     pub ip_family: Option<String>,
+    pub proxy_mode: Option<String>,
     pub images: Vec<String>,
     pub install: Vec<InstallStep>,
     pub zones: Vec<String>,
@@ -189,12 +205,17 @@ impl Reading<'_> {
             ..MemberTable::default()
         };
         let fill = |text: &At<String>| self.vars.fill(text).within(text);
+        let system_images = table.system_images.iter().map(|(part, name)| Ok((part.clone(), fill(name)?)));
         Ok(Kubernetes {
             config: table.config.as_ref().map(|path| self.path(path)).transpose()?,
             workers: table.workers.as_ref().map(|count| self.count(count)).transpose()?,
             control_planes: table.control_planes.as_ref().map(|count| self.count(count)).transpose()?,
             version: table.version.as_ref().map(fill).transpose()?,
+            upgrades: table.upgrades.iter().map(fill).collect::<Result<_, _>>()?,
+            system_images: system_images.collect::<Result<_, Problem>>()?,
+            starts_ns: table.start.iter().map(|(name, start)| (name.clone(), start.0)).collect(),
             ip_family: table.ip_family.clone(),
+            proxy_mode: table.proxy_mode.as_ref().map(fill).transpose()?,
             images: table.images.iter().map(fill).collect::<Result<_, _>>()?,
             install: table.install.iter().map(|step| self.step(step)).collect::<Result<_, _>>()?,
             zones: self.words(table.zone.as_ref().map_or(&[], |zones| &zones.0)).within(table)?,

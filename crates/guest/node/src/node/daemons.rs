@@ -3,7 +3,8 @@
 use super::{logind, plugin};
 use crate::{programs, registry};
 use anyhow::{Context, Result};
-use lockstep_node_plan::Cluster;
+use lockstep_node_plan::{Cluster, Mirror, Node};
+use serde_json::json;
 use std::{fs, path::Path, time::Duration};
 use tokio::{net::UnixStream, process::Command, time::sleep};
 
@@ -14,7 +15,7 @@ const KUBELET_CONFIG: &str = "/var/lib/kubelet/config.yaml";
 const KUBELET_FLAGS: &str = "/var/lib/kubelet/kubeadm-flags.env";
 pub const MIRRORS: &str = "/etc/containerd/certs.d";
 
-pub fn configure_containerd(cluster: &Cluster, sandbox_image: &str) -> Result<()> {
+pub fn configure_containerd(cluster: &Cluster, node: &Node, sandbox_image: &str) -> Result<()> {
     let plugins = plugin::FOLDER;
     let config = format!(
         r#"version = 2
@@ -29,9 +30,19 @@ registry.config_path = "{MIRRORS}"
 "#
     );
     programs::write("/etc/containerd/config.toml", config)?;
-    // containerd passes over a file that has no table of hosts.
-    let mirror = format!("server = \"http://{}:{}\"\n[host]\n", cluster.registry, registry::PORT);
-    programs::write(format!("{MIRRORS}/_default/hosts.toml"), mirror)
+    let own = Mirror { url: format!("http://{}:{}", cluster.registry, registry::PORT), is_verified: true };
+    let mut mirrors = node.software.mirrors.clone();
+    mirrors.entry("_default".into()).or_default();
+    for (name, others) in mirrors {
+        let last = others.last().unwrap_or(&own);
+        // containerd asks `server` last, and passes over a file that has no table of hosts.
+        let mut text = format!("server = {}\nskip_verify = {}\n[host]\n", json!(last.url), !last.is_verified);
+        for Mirror { url, is_verified } in [&own].into_iter().chain(&others).take(others.len()) {
+            text += &format!("[host.{}]\nskip_verify = {}\n", json!(url), !is_verified);
+        }
+        programs::write(format!("{MIRRORS}/{name}/hosts.toml"), text)?;
+    }
+    Ok(())
 }
 
 pub async fn await_containerd() {

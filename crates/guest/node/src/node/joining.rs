@@ -1,6 +1,6 @@
 //! Making the cluster, or joining it, also in the place of a machine whose disk was wiped.
 
-use super::{images::version_of, names, volumes};
+use super::{images::tag_of, names, volumes};
 use crate::{
     api::{self, PAUSE, unless_done},
     credentials::{self, Answer, Credentials},
@@ -48,7 +48,7 @@ pub async fn join(cluster: &Cluster, node: &Node) -> Result<()> {
         let tried = match cluster.control_planes.iter().position(|address| *address == node.address) {
             None => join_as_worker(cluster, node).await,
             Some(place) => match await_turn(cluster, place).await {
-                None => return make_cluster(cluster).await,
+                None => return make_cluster(cluster, node).await,
                 Some((peer, credentials)) => join_as_control_plane(cluster, node, peer, &credentials).await,
             },
         };
@@ -62,12 +62,15 @@ pub async fn join(cluster: &Cluster, node: &Node) -> Result<()> {
 }
 
 /// Gives a control plane to join, or none if this one is to make the cluster. It does so only if it is the first, and every other
-/// says that it is part of none. etcd takes one new member at a time, so they join in their order.
+/// says that it is part of none, or is late and silent. etcd takes one new member at a time, so they join in their order.
 async fn await_turn(cluster: &Cluster, place: usize) -> Option<(Ipv4Addr, Credentials)> {
     let is_blank = |answer: &Option<Answer>| matches!(answer, Some(Answer::Blank));
     loop {
         let answers = credentials::ask(&cluster.control_planes).await;
-        if place == 0 && answers.iter().all(is_blank) {
+        let is_awaited = |(peer, answer): (&Ipv4Addr, &Option<Answer>)| {
+            !is_blank(answer) && (answer.is_some() || !cluster.late_control_planes.contains(peer))
+        };
+        if place == 0 && !cluster.control_planes.iter().zip(&answers).any(is_awaited) {
             return None;
         }
         if !answers[..place].iter().any(is_blank) {
@@ -81,11 +84,11 @@ async fn await_turn(cluster: &Cluster, place: usize) -> Option<(Ipv4Addr, Creden
     }
 }
 
-async fn make_cluster(cluster: &Cluster) -> Result<()> {
+async fn make_cluster(cluster: &Cluster, node: &Node) -> Result<()> {
     run(&mut command("kubeadm", &["init", "--config", INIT_CONFIG])).await.context("cannot make the cluster")?;
     programs::write(KUBECONFIG, with_kinds_names(Kubeconfig::read_from("/etc/kubernetes/admin.conf")?, cluster)?)?;
     let client = api::connect(cluster).await?;
-    names::suit_corefile(&client, &version_of("coredns", "-version").await?).await?;
+    names::suit_corefile(&client, tag_of(node, "coredns").await?.trim_start_matches('v')).await?;
     volumes::add_class(&client).await
 }
 

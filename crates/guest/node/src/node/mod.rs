@@ -9,6 +9,7 @@ mod names;
 mod network;
 pub mod plugin;
 mod policies;
+pub mod releases;
 mod volumes;
 
 use crate::{
@@ -16,7 +17,7 @@ use crate::{
     credentials, programs,
 };
 use anyhow::{Context, Result};
-use lockstep_node_plan::{Cluster, Node, SYSTEM_LAYER};
+use lockstep_node_plan::{Cluster, Node, SYSTEM_LAYER, UPGRADE};
 use logind::Logind;
 use std::{fs, path::Path};
 use tokio::{
@@ -65,19 +66,21 @@ fn listen(path: &str) -> Result<UnixListener> {
 
 async fn work(cluster: &Cluster, node: &Node) -> Result<()> {
     network::prepare(cluster).await?;
+    programs::link_as(UPGRADE)?;
     let new_pods = listen(plugin::SOCKET)?;
     let mut first_boot = None;
     if !has_joined() {
         // Neither containerd nor kubeadm flushes what it writes, so nothing of a boot that was cut short can be trusted.
         joining::forget_all().await?;
         let release = images::Release::of(node).await?;
-        daemons::configure_containerd(cluster, release.sandbox_image()?)?;
+        daemons::configure_containerd(cluster, node, release.sandbox_image()?)?;
         first_boot = Some(release);
     }
     let take_part = async {
         if let Some(release) = first_boot {
             daemons::await_containerd().await;
-            release.import().await?;
+            release.import(node).await?;
+            releases::import_all(&release).await?;
             joining::join(cluster, node).await?;
             rustix::fs::sync();
             programs::write(JOINED, "")?;

@@ -10,22 +10,21 @@ use anyhow::Result;
 use ipnet::IpNet;
 use k8s_openapi::api::core::v1 as core;
 use kube::ResourceExt;
-use lockstep_node_plan::{Cluster, Node, PROGRAM};
+use lockstep_node_plan::{Cluster, Node};
 use serde_json::json;
 use std::{fs, os::unix::fs::symlink, path::Path};
 use tokio::try_join;
+
+const CNI_STATE: &str = "/var/lib/cni";
 
 pub async fn prepare(cluster: &Cluster) -> Result<()> {
     // containerd does not flush its notes of pods' networks. If a power loss leaves one empty, it can never stop that pod.
     let notes = format!("{RUN}/cni");
     fs::create_dir_all(&notes)?;
-    for (target, link) in
-        [(&*notes, Path::new("/var/lib/cni")), (PROGRAM, &Path::new(plugin::FOLDER).join(plugin::NAME))]
-    {
-        if !link.is_symlink() {
-            symlink(target, link)?;
-        }
+    if !Path::new(CNI_STATE).is_symlink() {
+        symlink(notes, CNI_STATE)?;
     }
+    programs::link_as(Path::new(plugin::FOLDER).join(plugin::NAME))?;
     let mut rules = String::new();
     for pods in &cluster.pod_subnets {
         let (ip, forwarding) =

@@ -13,7 +13,7 @@ use crate::{
 use anyhow::{Context, Result};
 use ipnet::IpNet;
 use k8s_openapi::api::core::v1::{Node, Pod};
-use lockstep_node_plan::{BALANCERS_SUBNET, Cluster, Test};
+use lockstep_node_plan::{BALANCERS_SUBNET, Cluster, HIT_PODS, Test};
 use std::{
     collections::BTreeSet,
     ffi::OsString,
@@ -34,6 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 
 /// Gives the exit code of the test's command. With none, it only keeps the routes once the steps are done.
 pub async fn run(cluster: &Cluster, test: &Test, words: Vec<OsString>) -> Result<i32> {
+    programs::link_as(HIT_PODS)?;
     let reach = async {
         credentials::fetch(cluster).await.write_kubeconfig()?;
         let client = api::connect(cluster).await?;
