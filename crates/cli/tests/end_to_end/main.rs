@@ -113,6 +113,7 @@ mod small_files;
 mod snapshot_examples;
 mod snapshots;
 mod socket_memory;
+mod stages;
 mod stalled_callers;
 mod stored;
 mod stored_trunks;

@@ -60,12 +60,13 @@ impl Client {
         let mut wanted = HashSet::new();
         for episode in &*episodes {
             wanted.extend(episode.follow.iter().map(|follow| whole(&follow.recording)));
-            for member in &episode.members {
+            for member in episode.machines() {
                 wanted.extend(member.image.iter().map(whole));
                 wanted.extend(entries(member));
             }
         }
-        let images = HashSet::<&Source>::from_iter(episodes.iter().flat_map(|it| &it.members).flat_map(|it| &it.image));
+        let images =
+            HashSet::<&Source>::from_iter(episodes.iter().flat_map(Episode::machines).flat_map(|it| &it.image));
         let is_root_folder =
             |source: &Source| matches!(source, Source::Local(path) if path.is_dir()) && images.contains(source);
         let upload = async |wanted: Wanted| match self.upload_source(&wanted).await {
@@ -90,7 +91,8 @@ impl Client {
             |source: &mut Source| pieces.get(&whole(source)).map(|(pieces, _)| source.clone_from(&pieces[0].1));
         for episode in episodes {
             episode.follow.as_mut().and_then(|follow| rename(&mut follow.recording));
-            for member in &mut episode.members {
+            for (index, steps) in episode.machine_places() {
+                let member = episode.members[index].machine_mut(steps);
                 member.image.as_mut().and_then(rename);
                 let (mut files, mut volumes_owners) = (Vec::new(), Vec::new());
                 for (file, wanted) in member.files.iter().zip(entries(member)) {
@@ -173,7 +175,7 @@ impl Client {
     /// Uploads all that the episode from [`results::read_replay`] needs of its folder of results.
     pub async fn upload_replay(&self, folder: &Path, episode: &mut Episode) -> Result<()> {
         let mut seen = HashSet::new();
-        for member in &episode.members {
+        for member in episode.machines() {
             let files = member.files.iter().map(|file| (file.path.as_str(), &file.source));
             for (what, source) in files.chain(member.image.iter().map(|image| ("the image", image))) {
                 if let Source::Stored(digest) = source

@@ -18,6 +18,7 @@ mod service;
 mod setup;
 mod sharing;
 mod signal;
+mod stages;
 pub mod suggest;
 mod sweep;
 pub mod units;
@@ -51,6 +52,7 @@ pub use service::{
 pub use setup::PlanNs;
 pub use sharing::{Share, SharedPoint, plan_sharing};
 pub use signal::Signal;
+pub use stages::Step;
 pub use sweep::{Span, Sweep, SweepAction, time_within};
 pub use upgrade::guess_tables;
 pub use validate::Invalid;

@@ -1,6 +1,6 @@
 //! The resolved episode. It uses only plain serde shapes, so that JSON and binary formats can both carry it.
 
-use crate::{Action, Fault, FaultError, FaultLine, Service, Sweep, branch_seed, limits, trunk_seed};
+use crate::{Action, Fault, FaultError, FaultLine, Service, Step, Sweep, branch_seed, limits, trunk_seed};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -245,6 +245,12 @@ pub struct Member {
     /// Set if it comes from a Compose file.
     #[serde(default)]
     pub service: Option<Box<Service>>,
+    /// They run first, one after another.
+    #[serde(default)]
+    pub steps: Vec<Step>,
+    /// If the episode's times count from set-up, the run is kept for other episodes just before its start and after each step.
+    #[serde(default)]
+    pub has_stages: bool,
 }
 
 fn one_cpu() -> u16 {
@@ -355,7 +361,14 @@ impl Member {
             may_crash: false,
             strace: false,
             service: None,
+            steps: Vec::new(),
+            has_stages: false,
         }
+    }
+
+    fn sources_mut(&mut self) -> Vec<&mut Source> {
+        let own = self.image.iter_mut().chain(self.files.iter_mut().map(|file| &mut file.source));
+        own.chain(self.steps.iter_mut().flat_map(|step| step.machine.sources_mut())).collect()
     }
 }
 
@@ -488,7 +501,7 @@ impl Episode {
     pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
         self.members
             .iter_mut()
-            .flat_map(|member| member.image.iter_mut().chain(member.files.iter_mut().map(|file| &mut file.source)))
+            .flat_map(Member::sources_mut)
             .chain(self.follow.iter_mut().map(|follow| &mut follow.recording))
     }
 

@@ -17,9 +17,16 @@ pub struct SharedPoint {
     pub key: PrefixKey,
     /// How many of its batch's later episodes are to start here. At a `fork_at` there is no count, since any batch's may.
     pub takers: Option<u32>,
+    /// Set if it is a stage, with this many steps behind it. Only a run can tell when those end, which is after `at_ns`.
+    pub steps: Option<u16>,
 }
 
 impl SharedPoint {
+    /// One that any batch's episodes may start at.
+    pub fn at(at_ns: u64, key: PrefixKey) -> Self {
+        Self { at_ns, key, takers: None, steps: None }
+    }
+
     /// Whether a run that comes by should leave a trunk.
     pub fn is_wanted(&self) -> bool {
         self.takers != Some(0)
@@ -35,7 +42,12 @@ impl Episode {
     /// The `fork_at` of one of its trunks, if another episode's run may stand in for that.
     pub fn fork_point(&self, trunk: u16) -> Option<SharedPoint> {
         let at_ns = self.fork_at_ns?;
-        Some(SharedPoint { at_ns, key: Past::of(self)?.key(at_ns, trunk), takers: None })
+        Some(SharedPoint::at(at_ns, Past::of(self)?.key(at_ns, trunk)))
+    }
+
+    /// That, or else the trunk's stages.
+    pub fn kept_points(&self, trunk: u16) -> Vec<SharedPoint> {
+        self.fork_point(trunk).map_or_else(|| self.stage_points(trunk), |point| vec![point])
     }
 
     /// The same for a caller's cluster that is to pause at a time: its `fork_at` if that comes by then, or else that time.
@@ -85,7 +97,7 @@ pub fn plan_sharing(episodes: &[Episode], salt: u64) -> Vec<Share> {
         match (families.last_mut(), common) {
             (Some(family), Some((at_ns @ 1.., past))) if served + branches <= BRANCHES_PER_TRUNK => {
                 let key = past.key(at_ns, (salt, family[0].file));
-                join(family, file, SharedPoint { at_ns, key, takers: Some(0) });
+                join(family, file, SharedPoint { at_ns, key, takers: Some(0), steps: None });
                 served += branches;
             }
             _ => {
@@ -94,7 +106,9 @@ pub fn plan_sharing(episodes: &[Episode], salt: u64) -> Vec<Share> {
             }
         }
         let points = &mut families.iter_mut().flatten().next_back().expect("it was just added").points;
-        points.extend(episode.fork_point(0).filter(|fork| points.iter().all(|point| point.key != fork.key)));
+        let mut kept = episode.kept_points(0);
+        kept.retain(|kept| points.iter().all(|point| point.key != kept.key));
+        points.extend(kept);
     }
     in_order(families, episodes)
 }

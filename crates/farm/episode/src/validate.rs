@@ -150,6 +150,7 @@ impl Episode {
         require!(taken.insert(name.to_lowercase()), "name", "two members are named `{name}`", "rename one of them");
         member.check_zone()?;
         member.check_rules()?;
+        self.check_steps(member)?;
         self.check_within_limit("start", member.start_ns)
     }
 

@@ -19,7 +19,7 @@ pub use node_image::{DEFAULT_VERSION, build as build_node_image};
 pub use supply::Supplier;
 
 use kind::{Layout, Role};
-use lockstep_episode::{Invalid, Kubernetes, KubernetesMembers, Member, limits::MAX_MEMBERS, member_address};
+use lockstep_episode::{Invalid, Kubernetes, KubernetesMembers, Member, Step, limits::MAX_MEMBERS, member_address};
 use lockstep_node_plan::{self as plan, API_PORT, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
 use std::{collections::BTreeMap, net::SocketAddrV4};
 
@@ -71,9 +71,14 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
     for (index, node) in layout.nodes.iter().enumerate() {
         ports.extend(node.ports.iter().map(|(outer, inner)| (*outer, SocketAddrV4::new(address(index), *inner))));
     }
-    let (test, install) = steps::lay_out(asked)?;
+    let (mut test, install) = steps::lay_out(asked)?;
     let awaited = nodes.iter().filter(|node| node.start_ns == 0).map(|node| node.name.clone());
-    let test_plan = plan::Test { nodes: awaited.collect(), install, ports };
+    let mut test_plan = plan::Test { nodes: awaited.collect(), step: None, ports };
+    for (Step { machine, is_kept }, step) in install {
+        let plan = Plan::Test(cluster.clone(), plan::Test { step: Some(step), ..test_plan.clone() });
+        test.steps.push(Step { machine: with_plan((machine, plan)), is_kept });
+        test_plan.nodes.clear();
+    }
     // A cluster is ready in about half of this. The test waits for a slower boot.
     let booted_ns = (45 + 15 * on_time.len() as u64) * SECOND_NS;
     let late = [
@@ -86,7 +91,7 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
     let members = nodes
         .chain(balancer.map(|member| (member, Plan::Balancer(cluster.clone()))))
         .chain(late.map(|(member, plan)| (Member { start_ns: booted_ns, ..member }, plan)));
-    Ok(KubernetesMembers { members: members.map(with_plan).collect(), booted_ns, outsiders })
+    Ok(KubernetesMembers { members: members.map(with_plan).collect(), outsiders })
 }
 
 fn with_plan((mut member, plan): (Member, Plan)) -> Member {

@@ -1,7 +1,7 @@
 //! The test's member: its steps, and the files that each of them and its command see.
 //!
 //! Files are at the paths that they have on the user's machine, so relative and absolute paths mean the same in both places.
-//! A step that has inputs sees them under a root of its own.
+//! Each step has a machine of its own, on which a step that has inputs sees only those.
 
 use lockstep_episode::{GuestFile, InstallAction, InstallStep, Invalid, Kubernetes, Member, Source};
 use lockstep_node_plan::{Action, Step};
@@ -15,35 +15,54 @@ pub fn text_of(path: &Path) -> Result<String, Invalid> {
 }
 
 /// The guest's paths, with their sources.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Files(BTreeMap<String, Source>);
 
 impl Files {
     /// Gives where the member has it.
-    fn add(&mut self, root: &str, source: &Path) -> Result<String, Invalid> {
-        let path = format!("{root}{}", text_of(source)?);
+    fn add(&mut self, source: &Path) -> Result<String, Invalid> {
+        let path = text_of(source)?;
         self.0.insert(path.clone(), Source::Local(source.to_owned()));
         Ok(path)
     }
+
+    fn into_entries(self) -> impl Iterator<Item = GuestFile> {
+        self.0.into_iter().map(|(path, source)| GuestFile { path, source })
+    }
 }
 
-pub fn lay_out(asked: &Kubernetes) -> Result<(Member, Vec<Step>), Invalid> {
-    let mut files = Files::default();
-    let steps = asked.install.iter().enumerate().map(|(nth, step)| lay_out_step(step, nth, &mut files));
-    let steps = steps.collect::<Result<_, _>>()?;
+type LaidOut = (lockstep_episode::Step, Step);
+
+/// The test's own machine, and one for each step.
+pub fn lay_out(asked: &Kubernetes) -> Result<(Member, Vec<LaidOut>), Invalid> {
     let mut test = Member { name: "test".into(), table: "test".into(), ..asked.test.clone() };
+    test.env.entry("HOME".into()).or_insert("/root".into());
+    let mut files = Files::default();
     if test.verdict {
-        test.working_dir = Some(files.add("", &asked.folder)?);
-        asked.inputs.iter().try_for_each(|input| files.add("", input).map(drop))?;
+        files.add(&asked.folder)?;
+        asked.inputs.iter().try_for_each(|input| files.add(input).map(drop))?;
+    }
+    let steps = asked.install.iter().map(|step| lay_out_step(step, &test, &files)).collect::<Result<_, _>>()?;
+    if test.verdict {
+        test.working_dir = Some(text_of(&asked.folder)?);
         test.results =
             test.results.iter().map(|path| text_of(&asked.folder.join(path).clean())).collect::<Result<_, _>>()?;
     }
-    test.files.splice(..0, files.0.into_iter().map(|(path, source)| GuestFile { path, source }));
-    test.env.entry("HOME".into()).or_insert("/root".into());
-    Ok((test, steps))
+    test.files.splice(..0, files.into_entries());
+    Ok((Member { has_stages: true, ..test }, steps))
 }
 
-fn lay_out_step(step: &InstallStep, nth: usize, files: &mut Files) -> Result<Step, Invalid> {
+/// Only a command is run as the test is. For any other step, no edit of `[test]` makes a difference.
+fn machine_for(step: &InstallStep, test: &Member) -> Member {
+    let plain = Member { env: [("HOME".into(), "/root".into())].into(), ..Member::new(&test.name, [""; 0]) };
+    let Member { env, image, image_name, cpus, memory_bytes, disk_bytes, .. } = test.clone();
+    match step.action {
+        InstallAction::Run(_) => Member { env, image, image_name, cpus, memory_bytes, disk_bytes, ..plain },
+        _ => plain,
+    }
+}
+
+fn lay_out_step(step: &InstallStep, test: &Member, tests_files: &Files) -> Result<LaidOut, Invalid> {
     let is_kustomization = |path: &Path| {
         ["kustomization.yaml", "kustomization.yml", "Kustomization"].iter().any(|name| path.join(name).is_file())
     };
@@ -53,37 +72,33 @@ fn lay_out_step(step: &InstallStep, nth: usize, files: &mut Files) -> Result<Ste
         InstallAction::Helm { .. } => false,
         InstallAction::Run(_) => true,
     };
-    let root = if may_read_anything && step.inputs.is_empty() {
-        files.add("", &step.folder)?;
-        String::new()
-    } else {
-        format!("/lockstep/steps/{nth}")
-    };
-    step.inputs.iter().try_for_each(|input| files.add(&root, input).map(drop))?;
+    let (mut machine, mut files, is_kept) =
+        (machine_for(step, test), Files::default(), !may_read_anything || !step.inputs.is_empty());
+    if !is_kept {
+        (files, machine.files) = (tests_files.clone(), test.files.clone());
+        machine.working_dir = Some(files.add(&step.folder)?);
+    }
+    step.inputs.iter().try_for_each(|input| files.add(input).map(drop))?;
     let shown = |path: &Path| path.strip_prefix(&step.folder).unwrap_or(path).display().to_string();
     let (namespace, waits) = (step.namespace.clone(), step.waits);
     let (title, action) = match &step.action {
         InstallAction::Apply(path) => {
-            let apply = Action::Apply {
-                path: files.add(&root, path)?,
-                is_kustomization: is_kustomization(path),
-                namespace,
-                waits,
-            };
+            let apply =
+                Action::Apply { path: files.add(path)?, is_kustomization: is_kustomization(path), namespace, waits };
             (format!("apply {}", shown(path)), apply)
         }
         InstallAction::Helm { chart, name, values, set } => {
             let release = name.clone().map_or_else(|| chart_name(chart), Ok)?;
-            let values = values.iter().map(|path| files.add(&root, path)).collect::<Result<_, _>>()?;
-            let helm =
-                Action::Helm { chart: files.add(&root, chart)?, release, namespace, values, set: set.clone(), waits };
+            let values = values.iter().map(|path| files.add(path)).collect::<Result<_, _>>()?;
+            let helm = Action::Helm { chart: files.add(chart)?, release, namespace, values, set: set.clone(), waits };
             (format!("helm {}", shown(chart)), helm)
         }
         InstallAction::Run(words) => {
             (format!("run {}", words.join(" ").lines().next().unwrap_or_default()), Action::Run(words.clone()))
         }
     };
-    Ok(Step { title, folder: format!("{root}{}", text_of(&step.folder)?), action })
+    machine.files.splice(..0, files.into_entries());
+    Ok((lockstep_episode::Step { machine, is_kept }, Step { title, folder: text_of(&step.folder)?, action }))
 }
 
 fn chart_name(chart: &Path) -> Result<String, Invalid> {

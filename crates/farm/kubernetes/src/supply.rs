@@ -100,8 +100,9 @@ impl<'a> Supplier<'a> {
     /// Every member must have its image by now.
     pub async fn give_files(&mut self, episode: &mut Episode, images: &mut Images) -> io::Result<()> {
         let node_image = episode.members.first().and_then(|node| node.image.clone());
-        for member in episode.members.iter_mut().filter(|member| lacks(member, PROGRAM)) {
-            match plan_of(member) {
+        for (index, steps) in episode.machine_places() {
+            let member = episode.members[index].machine_mut(steps);
+            match plan_of(member).filter(|_| lacks(member, PROGRAM)) {
                 None => continue,
                 Some(Plan::Node(_, node)) => self.give_software(member, &node.software, images).await?,
                 Some(Plan::Balancer(_)) => {}
@@ -136,13 +137,11 @@ impl<'a> Supplier<'a> {
         with_fixed_time(path)
     }
 
-    /// The folders in which the test and its steps run are a project's, and lose what git ignores. All else was named.
+    /// The folder in which a machine starts is a project's, and loses what git ignores. All else was named.
     fn stage_files(&mut self, test: &mut Member) -> io::Result<()> {
-        let Some(Plan::Test(_, plan)) = plan_of(test) else { return Ok(()) };
-        let folders = Vec::from_iter(plan.install.into_iter().map(|step| step.folder).chain(test.working_dir.clone()));
         for file in test.files.iter_mut().filter(|file| file.source.packed_digest().is_none()) {
             let Source::Local(source) = &mut file.source else { continue };
-            let key = (source.clone(), folders.contains(&file.path));
+            let key = (source.clone(), Some(&file.path) == test.working_dir.as_ref());
             if !self.staged.contains_key(&key) {
                 let copy = staging::stage(source, key.1, (self.left_out)(source), &self.copies)?;
                 self.staged.insert(key.clone(), copy);

@@ -193,6 +193,11 @@ impl Door {
         &self.bells[(self.waiter.load(SeqCst) as usize).min(Self::BELLS - 1)]
     }
 
+    /// Makes it ready for another guest. The last one may have been killed as it watched.
+    pub fn vacate(&self) {
+        self.is_watched.store(0, SeqCst);
+    }
+
     /// Whether the member has been given the turn. It is said once.
     pub fn claim(&self) -> bool {
         self.has_turn.swap(0, SeqCst) != 0

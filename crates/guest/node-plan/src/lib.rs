@@ -93,9 +93,10 @@ pub struct Mirror {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Test {
-    /// The nodes that must be ready before the first step.
+    /// The nodes that must be ready first. Only the first of the member's machines has any.
     pub nodes: Vec<String>,
-    pub install: Vec<Step>,
+    /// Set if the machine is for this step of the install, and not for the test's command.
+    pub step: Option<Step>,
     /// The ports of its loopback that lead to nodes.
     pub ports: BTreeMap<u16, SocketAddrV4>,
 }

@@ -116,6 +116,11 @@ impl Guest {
         }
     }
 
+    /// Leaves its slot to another guest, whose turn it could take for as long as it lives.
+    pub fn end(&self, page: &ClusterPage) -> io::Result<()> {
+        self.processes.end(JOIN_TIMEOUT).map(|()| page.doors[self.slot].vacate())
+    }
+
     pub fn frozen_bytes(&self) -> u64 {
         self.frozen_bytes
     }

@@ -127,6 +127,16 @@ impl Member {
         })
     }
 
+    /// Kills its processes, and waits until they are gone.
+    pub fn end(&self, timeout: Duration) -> io::Result<()> {
+        let Some(group) = self.known().group else { return Err(io::Error::other("a member has not started")) };
+        rustix::net::shutdown(&self.line, rustix::net::Shutdown::Both)?;
+        patiently(timeout, || {
+            let are_gone = self.sandbox_group.processes_in(group, Duration::ZERO)?.is_empty();
+            Ok(are_gone.then_some(()).ok_or_else(|| io::Error::other("a member's processes did not end")))
+        })
+    }
+
     /// The host's ids of the member's processes.
     pub fn processes(&self) -> io::Result<Vec<Pid>> {
         self.listed(Duration::ZERO)

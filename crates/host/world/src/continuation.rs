@@ -33,6 +33,8 @@ impl World {
             Some("a boot just before the fork depends on when the next member starts")
         } else if !has_asked && self.events.iter().any(|event| event.kind == EventKind::Fault) {
             Some("a guest has asked for a fault, which only a `fork_at` lets episodes share")
+        } else if episode.after_setup && !self.awaits_setup() {
+            Some("set-up is complete, so its faults have begun to count")
         } else if self.awaits_restart() {
             Some("a verdict member is down, and only later faults decide whether that ends it")
         } else {
@@ -51,7 +53,8 @@ impl World {
             copy.lives[usize::from(index)].go_on_as(&episode.members[usize::from(index)]);
         }
         copy.lineage.go_on_as(&episode);
-        copy.faults = episode.faults.iter().filter(|fault| fault.at_ns > now_ns).cloned().collect();
+        copy.services.begin_continuation();
+        copy.faults = episode.faults.iter().filter(|it| !episode.after_setup && it.at_ns > now_ns).cloned().collect();
         let episode_bytes = super::footprint::episode_bytes(&episode);
         copy.plan = Arc::new(Plan { episode, episode_bytes, own_seed, steered, ..Plan::clone(&copy.plan) });
         if steered {

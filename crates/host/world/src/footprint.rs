@@ -22,7 +22,7 @@ pub fn members_bytes(members: &[lockstep_episode::Member]) -> usize {
         let files = it.files.len() * (size_of::<lockstep_episode::GuestFile>() + 2 * ALLOCATION_BYTES);
         size_of_val(it) + texts + env + files + encoded_bytes(&it.files)
     };
-    members.iter().map(member).sum()
+    members.iter().flat_map(lockstep_episode::Member::machines).map(member).sum()
 }
 
 pub fn episode_bytes(episode: &Episode) -> usize {

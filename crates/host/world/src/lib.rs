@@ -23,6 +23,7 @@ mod possible;
 mod power;
 mod relays;
 mod services;
+mod steps;
 mod switch;
 #[cfg(test)]
 mod tests;
@@ -161,7 +162,7 @@ impl World {
     /// The next reading at which the schedule needs a stop.
     pub fn next_tick_ns(&self) -> u64 {
         let next_fault_ns = self.faults.front().map(|fault| fault.at_ns);
-        [next_fault_ns, self.lineage.next_fork_ns(), self.control.until_ns()]
+        [next_fault_ns, self.lineage.next_fork_ns(), self.control.until_ns(), Some(self.next_machine_ns())]
             .into_iter()
             .flatten()
             .fold(self.plan.episode.limit_ns.min(self.next_service_tick_ns()), u64::min)

@@ -94,6 +94,10 @@ pub enum Event<'a> {
     },
     /// Its dependencies are ready, or its policy's wait is over.
     Start,
+    /// The command of one of its steps has exited with 0.
+    StepEnded,
+    /// That step's machine makes way for the next.
+    NextMachine,
     Exited {
         code: i32,
         by_fault: bool,
@@ -125,6 +129,10 @@ pub struct Life {
     signaller: Author,
     /// A drawn fault has named it.
     has_met_draw: bool,
+    /// How many of its steps have made way for the next machine.
+    steps_done: u16,
+    /// When all parts heard that the present one has succeeded.
+    step_ended_ns: Option<u64>,
 }
 
 impl Stop {
@@ -147,6 +155,8 @@ impl Life {
             stops: Vec::new(),
             signaller: Author::Itself,
             has_met_draw: false,
+            steps_done: 0,
+            step_ended_ns: None,
         }
     }
 
@@ -170,6 +180,12 @@ impl Life {
                 let (boots, (_, by)) = self.shutdown().unwrap_or((resets, (now_ns, Author::Itself)));
                 self.switch(boots, by, now_ns);
                 return self.end_stops(|stop| boots || !stop.action.leaves_off());
+            }
+            Event::StepEnded => self.step_ended_ns = self.is_running().then_some(now_ns),
+            Event::NextMachine => {
+                self.steps_done += 1;
+                self.switch(true, Author::Itself, now_ns);
+                return self.end_stops(|_| true);
             }
             Event::Start => self.launch(now_ns),
             Event::Exited { code, by_fault, restart_ns } if self.is_running() => {
@@ -231,7 +247,7 @@ impl Life {
     }
 
     fn end_command(&mut self, starts_again: bool, by: Author, now_ns: u64) {
-        self.ends = self.ends.saturating_add(1);
+        (self.ends, self.step_ended_ns) = (self.ends.saturating_add(1), None);
         self.restarts_ns.extend(starts_again.then_some(now_ns));
         match self.command {
             Command::Held => {}
@@ -248,6 +264,10 @@ impl Life {
 
     pub fn is_possible(&self, index: u16, members: usize) -> bool {
         self.stops.iter().all(|Stop { action, .. }| action.validate(members).is_ok() && action.member() == Some(index))
+    }
+
+    pub fn has_possible_steps(&self, member: &Member, now_ns: u64) -> bool {
+        self.steps_done() + self.step_ended_ns.iter().len() <= member.steps.len() && self.step_ended_ns <= Some(now_ns)
     }
 
     pub fn machine(&self) -> Machine {
@@ -272,6 +292,15 @@ impl Life {
 
     pub fn has_met_draw(&self) -> bool {
         self.has_met_draw
+    }
+
+    pub fn steps_done(&self) -> usize {
+        self.steps_done.into()
+    }
+
+    /// None while a fault keeps the member as it is.
+    pub fn step_ended_ns(&self) -> Option<u64> {
+        self.step_ended_ns.filter(|_| self.shutdown().is_none() && !self.is_down())
     }
 
     pub fn ends(&self) -> u64 {

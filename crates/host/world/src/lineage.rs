@@ -103,11 +103,22 @@ impl World {
     }
 
     /// Keeps a continuation from having the same chance as the run that it was copied from. A replay redoes that by
-    /// itself.
+    /// itself. One that grew from a stage waits for set-up, since its episode has no time for an earlier fork.
     pub(super) fn take_own_seed(&mut self, at_ns: u64) {
-        if let Some(own) = self.seed_to_take().filter(|_| self.plan.episode.follow.is_none()) {
-            self.take_fork(ForkPoint::to_own_seed([self.lineage.seed, own], at_ns, self.lineage.faults_at(at_ns)));
+        if let Some(fork) = self.fork_to_own_seed(at_ns).filter(|_| !self.awaits_setup()) {
+            self.take_fork(fork);
         }
+    }
+
+    pub(super) fn expect_own_seed(&mut self, at_ns: u64) {
+        self.lineage.forks_to_come.extend(self.fork_to_own_seed(at_ns));
+    }
+
+    fn fork_to_own_seed(&self, at_ns: u64) -> Option<ForkPoint> {
+        let Lineage { seed, forks_to_come, .. } = &self.lineage;
+        let is_due = self.plan.episode.follow.is_none() && !forks_to_come.iter().any(ForkPoint::is_to_own_seed);
+        let own = self.seed_to_take().filter(|_| is_due)?;
+        Some(ForkPoint::to_own_seed([*seed, own], at_ns, self.lineage.faults_at(at_ns)))
     }
 
     /// The seed with which the episode alone would have the chance that it has now.

@@ -213,9 +213,9 @@ impl World {
         let (member, text) = (record.index, format!("{} exited with {code}", record.name));
         self.add_event(at_ns, EventKind::Exit, Some(member), text.clone());
         let spec = &self.plan.episode.members[usize::from(member)];
+        let is_step = self.is_in_step(member);
         if code == 0 {
-            return spec
-                .verdict
+            return (spec.verdict && !is_step)
                 .then(|| self.findings.succeeded_here(member, self.lives[usize::from(member)].restarts(), at_ns));
         }
         if by_fault {
@@ -224,7 +224,7 @@ impl World {
         }
         // A restart policy does not excuse SIGILL, SIGABRT, SIGBUS, SIGFPE or SIGSEGV.
         let has_crashed = matches!(code, 132 | 134 | 135 | 136 | 139);
-        if (spec.may_crash || !has_crashed && self.will_restart(member, code)) && !spec.verdict {
+        if (spec.may_crash || !has_crashed && self.will_restart(member, code)) && !spec.verdict && !is_step {
             self.members[slot].add_notice(at_ns, &format!("its command exited with {code}"));
             return None;
         }
@@ -245,7 +245,7 @@ impl World {
     }
 
     pub fn power_on(&mut self, slot: usize, at_ns: u64) {
-        let output = self.spec(slot).env.get(sdk::OUTPUT_VARIABLE);
+        let output = self.machine(slot).env.get(sdk::OUTPUT_VARIABLE);
         if output.is_some_and(|file| !file.is_empty() && !sdk::is_heard(file)) && !self.members[slot].has_booted {
             let text = format!("its SDKs' assertions do not count, since it sets {}", sdk::OUTPUT_VARIABLE);
             self.members[slot].add_notice(at_ns, &text);
@@ -263,7 +263,7 @@ impl World {
         let service = self.service_boot(self.members[slot].record.index);
         let (episode, member) = (&self.plan.episode, &self.members[slot]);
         let index = member.record.index;
-        let spec = &episode.members[usize::from(index)];
+        let spec = self.machine(slot);
         let mut env = spec.env.clone();
         env.entry("PATH".to_owned()).or_insert_with(|| DEFAULT_PATH.to_owned());
         super::assertions::point_sdks_here(&mut env);
@@ -297,7 +297,7 @@ impl World {
             disk_bytes: spec.disk_bytes,
             branch: self.branch.clone().unwrap_or_default(),
             guest_faults: episode.guest_faults,
-            strace: spec.strace,
+            strace: self.spec(slot).strace,
             free_computing: episode.computing == Computing::Free,
             is_spread: self.plan.is_spread(),
             slack_ns: if let Warp::Slack { slack_ns } = episode.warp { slack_ns } else { 0 },

@@ -52,6 +52,7 @@ impl World {
             ("faults", are_valid(faults, count) && in_force.is_possible(count) && ledger.is_possible(count)),
             ("faults", void.iter().all(|(action, _)| action.validate(count).is_ok())),
             ("members", lives.len() == count && (0..).zip(lives).all(|(index, life)| life.is_possible(index, count))),
+            ("steps", lives.iter().zip(&plan.episode.members).all(|(life, it)| life.has_possible_steps(it, now_ns))),
             ("findings", findings.are_possible(count)),
             ("services", services.are_possible(&plan.episode, now_ns)),
             ("histories", history_owners.values().all(|member| is_member(Some(*member)))),

@@ -102,9 +102,10 @@ impl Fixed {
         let stops_ns = follow.and_then(|follow| follow.until_ns).map(|until_ns| [until_ns.saturating_sub(1); 2]);
         let along = stops_ns.and(follow).and_then(|follow| episode.boot_key(&follow.recording));
         let points = match root.trunk {
-            _ if let Some(key) = along => vec![SharedPoint { at_ns: 0, key, takers: None }],
+            _ if let Some(key) = along => vec![SharedPoint::at(0, key)],
             0 => self.shares[self.ranks[file] as usize].points.clone(),
-            trunk => Vec::from_iter(episode.fork_point(trunk).filter(|_| !self.fresh)),
+            _ if self.fresh => Vec::new(),
+            trunk => episode.kept_points(trunk),
         };
         Some(Job {
             root,

@@ -149,7 +149,7 @@ impl Source for Searching {
         let key = stops_ns.and_then(|_| episode.boot_key(boot));
         Some(Job {
             rank: job,
-            points: Vec::from_iter(key.map(|key| SharedPoint { at_ns: 0, key, takers: None })),
+            points: Vec::from_iter(key.map(|key| SharedPoint::at(0, key))),
             stops_ns,
             root: Slot { job, trunk: 0, branch: None },
             file: 0,

@@ -1,7 +1,6 @@
 //! The table `[kubernetes]`. Making members of it is another crate's job.
 
 use super::{
-    compose::ForkAt,
     error::{Locate, Problem},
     include::Sources,
     members,
@@ -143,22 +142,12 @@ pub enum InstallAction {
 pub struct KubernetesMembers {
     /// They come first in the episode.
     pub members: Vec<Member>,
-    /// The start of those that the boot does without.
-    pub booted_ns: u64,
     /// The names of those that stand for what is outside the cluster. A sweep that names no members leaves them alone.
     pub outsiders: Vec<String>,
 }
 
 /// An error's key is one of `[kubernetes]`.
 pub type KubernetesReader = fn(&Kubernetes) -> Result<KubernetesMembers, Invalid>;
-
-impl KubernetesMembers {
-    /// Faults are for what has been installed. An episode with none has no times to count, and keeps its boot.
-    pub(super) fn default_fork_at(&self, file: &EpisodeFile) -> ForkAt {
-        let is_calm = file.fault.is_empty() && file.branch.is_empty() && file.sweep.is_empty();
-        if is_calm { ForkAt::Time(self.booted_ns) } else { ForkAt::SetupComplete }
-    }
-}
 
 pub(super) struct Reading<'a> {
     pub vars: &'a Vars,

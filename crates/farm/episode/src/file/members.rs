@@ -7,7 +7,7 @@ use super::{
     values::At,
     vars::Vars,
 };
-use crate::{DEFAULT_PATH, GuestFile, Invalid, Member, Source, limits, member_address, suggest, units, validate};
+use crate::{DEFAULT_PATH, GuestFile, Invalid, Member, Source, Step, limits, member_address, suggest, units, validate};
 use std::{
     collections::HashSet,
     fs,
@@ -49,13 +49,14 @@ pub fn expand<'a>(
             let zone = table.zone.as_ref().and_then(|zones| zones.0.iter().cycle().nth(index.into()));
             let zone = zone.map(|zone| vars.fill(zone)).transpose()?;
             let vars = vars.in_zone(zone.as_deref());
-            let command = table.command.iter().map(|word| vars.fill(word)).collect::<Result<_, _>>()?;
-            let env = table
-                .env
-                .iter()
-                .map(|(key, value)| Ok((key.clone(), vars.fill(value)?)))
-                .collect::<Result<_, Invalid>>()?;
-            Ok(Member { name, table: its_table.clone(), zone, command, env, ..shared.clone() })
+            let mut member = Member { name, table: its_table.clone(), zone, ..shared.clone() };
+            for (nth, table) in table.step.iter().map(|step| &step.machine).chain([&**table]).enumerate() {
+                let machine = member.machine_mut(nth);
+                machine.command = table.command.iter().map(|word| vars.fill(word)).collect::<Result<_, _>>()?;
+                let fill = |(key, value): (&String, &String)| Ok((key.clone(), vars.fill(value)?));
+                machine.env = table.env.iter().map(fill).collect::<Result<_, Invalid>>()?;
+            }
+            Ok(member)
         });
         groups.push(Group { table, members: members.collect::<Result<_, Invalid>>().within(table)? });
         total += count;
@@ -79,6 +80,13 @@ pub fn shared_settings(
     sources: &Sources,
     measured: &mut HashSet<PathBuf>,
 ) -> Result<Member, Problem> {
+    let mut steps = Vec::new();
+    for step in &table.step {
+        let (name, machine) =
+            (&step.machine.name, shared_settings(&step.machine, default_image, vars, sources, measured)?);
+        let machine = Member { name: name.clone(), table: name.clone(), ..machine };
+        steps.push(Step { machine, is_kept: step.keep.unwrap_or(true) });
+    }
     let tidy = |path: &String| if path.len() > 1 { path.trim_end_matches('/').to_owned() } else { path.clone() };
     let files = table.files.iter().map(|(path, written)| {
         let source = existing(written, vars, sources)?;
@@ -119,6 +127,8 @@ pub fn shared_settings(
         verdict: table.verdict,
         may_crash: table.may_crash,
         strace: table.strace,
+        steps,
+        has_stages: table.stages,
     })
 }
 

@@ -202,7 +202,7 @@ fn resolve(
     compose::give_verdicts(verdicts, &mut services).map_err(Problem::at_top)?;
     let cluster = kubernetes::Reading { vars, sources, measured }.members(file, *kubernetes)?;
     services.extend(cluster.iter().flat_map(|cluster| cluster.members.clone()));
-    let fork_at = file.fork_at.or(cluster.as_ref().map(|cluster| cluster.default_fork_at(file)));
+    let fork_at = file.fork_at.or(cluster.as_ref().map(|_| ForkAt::SetupComplete));
     validate::check_member_count(services.len()).map_err(Problem::at_top)?;
     let groups = members::expand(file, vars, services.len() as u16, sources, measured)?;
 

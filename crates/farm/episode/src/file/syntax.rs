@@ -188,6 +188,22 @@ pub struct MemberTable {
     pub image_name: Option<String>,
     /// What a Compose file said of it. Lockstep writes it when it spells out a run.
     pub service: Option<Box<Service>>,
+    /// Machines that run in its place first, one after another. Lockstep writes them for the install of a [kubernetes] table.
+    #[serde(default)]
+    pub step: Vec<StepTable>,
+    /// Keep the run before its start and after each step, for other episodes. Lockstep writes it for a [kubernetes] table.
+    #[serde(default)]
+    pub stages: bool,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "MemberStepTable")]
+pub struct StepTable {
+    /// Keep the run after this step. Default: true.
+    pub keep: Option<bool>,
+    /// A member of the same name.
+    pub machine: MemberTable,
 }
 
 /// But for `spared`, these keys mean what they do for any member.

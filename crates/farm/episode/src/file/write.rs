@@ -53,8 +53,18 @@ impl Keys {
     }
 
     fn member(&mut self, member: &Member) {
-        let default = Member::new("", [""]);
         self.begin("member");
+        self.machine(member);
+        for step in &member.steps {
+            self.begin("member.step");
+            self.set_if(!step.is_kept, "keep", false);
+            self.0.push("[member.step.machine]".to_owned());
+            self.machine(&step.machine);
+        }
+    }
+
+    fn machine(&mut self, member: &Member) {
+        let default = Member::new("", [""]);
         self.set("name", member.name.as_str());
         // Without it, a reader would take numbered members for a table.
         self.set_if(member.table != member.name || member.name.ends_with('0'), "table", member.table.as_str());
@@ -86,6 +96,7 @@ impl Keys {
         self.set_if(member.verdict, "verdict", true);
         self.set_if(member.may_crash, "may_crash", true);
         self.set_if(member.strace, "strace", true);
+        self.set_if(member.has_stages, "stages", true);
         self.set_some("image_name", member.image_name.clone());
         self.set_some("service", member.service.as_ref().map(|it| Value::try_from(it).expect("it is plain data")));
     }

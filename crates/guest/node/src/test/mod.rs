@@ -32,7 +32,10 @@ use tokio::{
 /// How long a cluster may take to get ready, from this member's start.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// Gives the exit code of the test's command. With none, it only keeps the routes once the steps are done.
+/// By then a run has become its branch, and has chance of its own.
+const UNTIL_FORKED: Duration = Duration::from_millis(5);
+
+/// Gives the exit code of the step, or of the test's command. With neither, it only keeps the routes.
 pub async fn run(cluster: &Cluster, test: &Test, words: Vec<OsString>) -> Result<i32> {
     programs::link_as(HIT_PODS)?;
     let reach = async {
@@ -44,7 +47,9 @@ pub async fn run(cluster: &Cluster, test: &Test, words: Vec<OsString>) -> Result
     let reached = timeout(PATIENCE, reach).await.ok();
     let (client, mut nodes, pods) =
         reached.context("the API server never answered: see the control plane's output")??;
-    readiness::wait(&client, test, nodes.clone(), pods.clone()).await?;
+    if !test.nodes.is_empty() {
+        readiness::wait(&client, test, nodes.clone(), pods.clone()).await?;
+    }
     while TcpStream::connect((cluster.registry, registry::PORT)).await.is_err() {
         sleep(Duration::from_millis(100)).await;
     }
@@ -61,11 +66,13 @@ pub async fn run(cluster: &Cluster, test: &Test, words: Vec<OsString>) -> Result
         }
     }
 
-    for step in &test.install {
+    if let Some(step) = &test.step {
         let done = install::run(step).await;
         done.with_context(|| format!("the install step `{}` failed{}", step.title, troubles(&mut pods.clone())))?;
+        return Ok(0);
     }
     fs::write("/run/lockstep/assertions", "{\"antithesis_setup\": {\"status\": \"complete\"}}\n")?;
+    sleep(UNTIL_FORKED).await;
     let Some((program, arguments)) = words.split_first() else { return std::future::pending().await };
     let status = command(program, &[]).args(arguments).status().await;
     let status = status.with_context(|| format!("cannot run `{}`", program.display()))?;

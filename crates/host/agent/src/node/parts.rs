@@ -234,11 +234,11 @@ impl Node {
 
     /// Makes these members' sources local, and checks that their programs are here.
     async fn fetch_files(&self, episode: &mut Episode, members: &[usize]) -> Result<Vec<Arc<Entry>>> {
-        let here = members.iter().map(|index| &episode.members[*index]);
+        let here = members.iter().flat_map(|index| episode.members[*index].machines());
         let sources = here.flat_map(|member| member.files.iter().map(|file| &file.source).chain(&member.image));
         let fetched = self.cache.get_all(&self.client, sources.cloned().collect()).await?;
-        for index in members {
-            let member = &mut episode.members[*index];
+        for (index, steps) in episode.machine_places().into_iter().filter(|(index, _)| members.contains(index)) {
+            let member = episode.members[index].machine_mut(steps);
             for file in &mut member.files {
                 localize(&fetched, &mut file.source);
             }

@@ -33,6 +33,8 @@ pub struct Callers {
     entering: Vec<Entering>,
     /// Those that wait for this part to reach the fork's stop.
     forks: Vec<ForkRequest>,
+    /// Those that wait for a step to end.
+    stages: Vec<super::handle::StageStop>,
     /// Those that wait for it to reach a stop, to have its status there.
     early: Vec<(u64, Responder<Answer>)>,
     /// Those that wait to be told the cluster's reading, with their holds. A part that is bound by its vote may be far behind.
@@ -122,7 +124,22 @@ fn crowded<T>() -> Result<T, Error> {
     refused(format!("the cluster already has {MAX_CALLERS} holds and connections"))
 }
 
+fn book_fork_stop(books: &mut Books, at_ns: u64, lease_ms: u64, answer: Responder<Answer>) {
+    let (when, forker) = (super::books::When::of_checkpoint(at_ns), Waiter::Forker { lease_ms, answer });
+    books.stops.ask(&mut books.barrier, when, StopReason::ForkStop, Some(forker));
+}
+
 impl Callers {
+    /// Books the stops at stages whose times are now known.
+    pub fn book_stages(&mut self, books: &mut Books) {
+        for stop in std::mem::take(&mut self.stages) {
+            match books.world.stage_ns(stop.steps) {
+                Some(at_ns) => book_fork_stop(books, at_ns, stop.lease_ms, stop.answer),
+                None => self.stages.push(stop),
+            }
+        }
+    }
+
     pub fn want_hold(&self, world: &World) -> bool {
         let holds = |lease: &Lease| !(lease.is_fork_stop || (lease.yields && world.control.until_ns().is_some()));
         !(self.entering.is_empty() && self.unchecked.is_empty() && self.in_check.is_empty())
@@ -268,15 +285,8 @@ impl Callers {
             any = true;
             match request {
                 Request::Command(command, answer) => self.obey(books, turns, command, answer)?,
-                Request::ForkStopAt { at_ns, lease_ms, answer } => {
-                    let forker = Some(Waiter::Forker { lease_ms, answer });
-                    books.stops.ask(
-                        &mut books.barrier,
-                        super::books::When::of_checkpoint(at_ns),
-                        StopReason::ForkStop,
-                        forker,
-                    );
-                }
+                Request::ForkStopAt { at_ns, lease_ms, answer } => book_fork_stop(books, at_ns, lease_ms, answer),
+                Request::ForkStopAtStage(stop) => self.stages.push(stop),
                 Request::Fork(fork) => self.forks.push(fork),
                 Request::Open(open) if books.world.plan.part == 0 => self.knock(books, open),
                 // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.

@@ -125,7 +125,7 @@ fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline) -> Flow 
         books.world.members[slot].halt(now_ns);
         deadline.bound(|| turns.await_power_off(books, slot))?;
         let plan = books.world.plan.clone();
-        let spec = &plan.episode.members[usize::from(books.world.members[slot].record.index)];
+        let spec = &books.world.machine(slot).clone();
         let folder = books.output.folder.join("results").join(&spec.name);
         let mut results = Results::new(folder.clone());
         for path in &spec.results {

@@ -63,10 +63,18 @@ impl Gauges {
 
 pub(crate) type Responder<T> = oneshot::Sender<Result<T, Error>>;
 
+/// A fork stop at the stage that has this many steps behind it.
+pub(crate) struct StageStop {
+    pub steps: u16,
+    pub lease_ms: u64,
+    pub answer: Responder<Answer>,
+}
+
 /// The queue of these needs no bound of its own: each waits for its answer, or is within a channel's window.
 pub(crate) enum Request {
     Command(Command, Responder<Answer>),
     ForkStopAt { at_ns: u64, lease_ms: u64, answer: Responder<Answer> },
+    ForkStopAtStage(StageStop),
     Fork(ForkRequest),
     Open(OpenRequest),
     Extract(ExtractRequest),
@@ -221,13 +229,16 @@ impl Part {
         async { answered.await.unwrap_or(Err(Error::Ended)) }
     }
 
-    /// Books a [`Command::ForkStop`] for a cluster time. If that has passed, it comes at once.
+    /// Books a [`Command::ForkStop`] for a point. If that is a time which has passed, it comes at once.
     pub(crate) fn fork_stop_at(
         &self,
-        at_ns: u64,
+        lockstep_episode::SharedPoint { at_ns, steps, .. }: lockstep_episode::SharedPoint,
         lease_ms: u64,
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
-        self.ask(move |answer| Request::ForkStopAt { at_ns, lease_ms, answer })
+        self.ask(move |answer| match steps {
+            Some(steps @ 1..) => Request::ForkStopAtStage(StageStop { steps, lease_ms, answer }),
+            _ => Request::ForkStopAt { at_ns, lease_ms, answer },
+        })
     }
 
     /// Once the part has ended, only [`Command::Record`] still works.

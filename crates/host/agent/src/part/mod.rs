@@ -26,6 +26,7 @@ mod run;
 mod seating;
 mod spec;
 mod start;
+mod steps;
 mod stop;
 mod turns;
 mod upkeep;

@@ -61,26 +61,13 @@ impl PartRunner {
         let peering = Peering::connect(&host, &cluster, &past.world.plan, Duration::ZERO)?;
         let mut runner = Self::without_guests(host, peering, &mailbox, past, base, folder)?;
         replay.into_iter().for_each(|replay| runner.books.recorder.follow(&mut runner.books.world, replay, 0));
-        let Self { host, books, turns, .. } = &runner;
+        let Self { host, books, turns, .. } = &mut runner;
         let group = host.0.sandbox.sandbox_group()?;
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
-        let launch = |slot| turns.launch(host, &group, books, books.world.spec(slot), slot);
-        runner.turns.slots = (0..books.world.members.len()).map(launch).collect::<io::Result<_>>()?;
-        (0..runner.turns.slots.len()).try_for_each(|slot| runner.take_in_surveys(slot))?;
+        let launch = |slot| turns.launch(host, &group, books, slot);
+        turns.slots = (0..books.world.members.len()).map(launch).collect::<io::Result<_>>()?;
+        (0..turns.slots.len()).try_for_each(|slot| turns.take_in_surveys(host, &mut books.world, slot))?;
         Ok(runner)
-    }
-
-    /// Comes between a guest's launch and its first boot. The host's own link counts change with its packages, so they are left out.
-    pub(super) fn take_in_surveys(&mut self, slot: usize) -> io::Result<()> {
-        let image = self.books.world.spec(slot).image.as_ref();
-        let in_image = image.map(|image| self.host.0.image_surveys.get(crate::files::local(image)?)).transpose()?;
-        let in_files = self.turns.slots[slot].files.iter().map(|tree| (&tree.survey, false));
-        let world = &mut self.books.world;
-        for (survey, is_in_base) in in_image.iter().map(|survey| (&**survey, true)).chain(in_files) {
-            survey.hard_links.messages(is_in_base).for_each(|it| world.members[slot].inbox.push(0, &it));
-            world.declare(&survey.assertions);
-        }
-        Ok(())
     }
 
     /// Gives a new part, or a copy, its own core, clock and log.

@@ -59,6 +59,8 @@ impl Stop<'_> {
         if stood_still || self.books.world.control.is_stopped_for_fork() {
             self.upkeep.count_real_time(self.books, !self.books.world.control.paused);
         }
+        self.turns.boot_next_machines(self.books, at_ns)?;
+        self.callers.book_stages(self.books);
         self.tend_services()?;
         self.callers.note_pause(self.books, at_ns, was_steered);
         self.books.ask_next_tick();

@@ -49,8 +49,9 @@ impl Images {
     pub async fn resolve(&mut self, episode: &mut Episode, note_pull: impl Fn(&str)) -> io::Result<()> {
         let built = episode.members.iter().filter(|it| it.service.as_ref().is_some_and(|service| service.is_built));
         let built = Vec::from_iter(built.filter_map(|member| member.image_name.clone()));
-        for member in episode.members.iter_mut().filter(|member| member.image.is_none()) {
-            let Some(name) = &mut member.image_name else { continue };
+        for (index, steps) in episode.machine_places() {
+            let member = episode.members[index].machine_mut(steps);
+            let (None, Some(name)) = (&member.image, &mut member.image_name) else { continue };
             let found = self.find_once(name, built.contains(name), &note_pull).await;
             let Found { path, digest } = found.map_err(about(format_args!("the image `{name}` of {}", member.name)))?;
             name.truncate(name.find('@').unwrap_or(name.len()));

@@ -57,6 +57,10 @@ impl Services {
         }
     }
 
+    pub fn begin_continuation(&mut self) {
+        self.setup.begin_continuation();
+    }
+
     pub fn are_used(&self) -> bool {
         !self.states.is_empty()
     }
@@ -87,6 +91,7 @@ impl World {
             self.hear_doubt(slot, doubt, holds, at_ns);
             return Vec::new();
         } else if !self.services.are_used()
+            && !self.is_in_step(self.members[slot].record.index)
             && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_) | News::Cut { .. })
         {
             return Vec::new();
@@ -99,6 +104,9 @@ impl World {
     pub(super) fn hear_news(&mut self, member: u16, restarts: u32, news: &News, now_ns: u64) {
         let is_fresh = restarts == self.life(member).restarts();
         match *news {
+            News::Exited { code: 0, .. } if is_fresh && self.is_in_step(member) => {
+                self.step(member, Event::StepEnded, now_ns);
+            }
             News::Exited { code, by_fault } if is_fresh => {
                 let restart_ns = self.note_exit(member, code, by_fault, now_ns);
                 self.step(member, Event::Exited { code, by_fault, restart_ns }, now_ns);

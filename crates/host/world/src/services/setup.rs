@@ -21,6 +21,11 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// A pause was its source's.
+    pub fn begin_continuation(&mut self) {
+        self.pause_ns = None;
+    }
+
     pub fn due_ns(&self) -> u64 {
         self.given_up_ns.filter(|_| self.complete_ns.is_none()).unwrap_or(NEVER)
     }
@@ -88,6 +93,10 @@ impl World {
             let episode = Episode { limit_ns: NEVER, ..self.plan.episode.outline() }.with_setup_at(at_ns);
             self.lineage.expect_forks(episode.as_branch);
             self.faults = episode.faults.into();
+            // A trunk leaves that to its branches.
+            if self.plan.steered || episode.branches.is_empty() {
+                self.expect_own_seed(at_ns);
+            }
         }
         if let Some(pause_ns) = self.services.setup.pause_ns.take() {
             self.control.pause_at(at_ns.saturating_add(pause_ns));

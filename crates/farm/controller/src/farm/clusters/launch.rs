@@ -28,12 +28,14 @@ pub struct Sharing {
 }
 
 /// The stored trunks that may serve a caller's cluster. Its episode must not have been given a seed and date yet.
-pub(super) fn prefix_until(episode: &Episode, until_ns: u64) -> Option<Prefix> {
-    let point = match &episode.follow {
-        Some(follow) => SharedPoint { at_ns: 0, key: episode.boot_key(&follow.recording)?, takers: None },
-        None => episode.point_until(until_ns)?,
+pub(super) fn prefix_until(episode: &Episode, until_ns: Option<u64>) -> Option<Prefix> {
+    let stages = episode.stage_points(0);
+    let points = match (&episode.follow, until_ns) {
+        _ if !stages.is_empty() => stages,
+        (Some(follow), Some(_)) => vec![SharedPoint::at(0, episode.boot_key(&follow.recording)?)],
+        _ => vec![episode.point_until(until_ns?)?],
     };
-    Some(Prefix { points: vec![point], branches: 1, stops_ns: episode.follow.as_ref().map(|_| [until_ns; 2]) })
+    Some(Prefix { points, branches: 1, stops_ns: episode.follow.as_ref().and(until_ns).map(|until_ns| [until_ns; 2]) })
 }
 
 pub fn unexpected() -> Error {

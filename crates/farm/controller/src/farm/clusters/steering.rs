@@ -137,7 +137,7 @@ impl<'a> Steering<'a> {
             self.leader.check_snapshots(&mut episode, &snapshots).await?;
         }
         self.leader.check_episodes(std::slice::from_mut(&mut episode)).await?;
-        let mut prefix = until_ns.filter(|_| !fresh).and_then(|until_ns| prefix_until(&episode, until_ns));
+        let mut prefix = prefix_until(&episode, until_ns).filter(|_| !fresh);
         prefix.iter_mut().flat_map(|it| &mut it.points).for_each(|point| team.claim(&mut point.key));
         let seed = crate::hooks::seed(derive_seed(rand::random(), "start"));
         episode.settle(seed, crate::farm::date().as_nanos() as u64);

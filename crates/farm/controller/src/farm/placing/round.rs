@@ -387,7 +387,7 @@ impl<'a> Round<'a> {
                 && !hosts.iter().any(|host| open.refused.contains(host))
             {
                 (replica.horizon_ns, prefix) = (Some(*until_ns), None);
-                head = open.job.points.iter().find(|it| it.takers.is_none()).map(|it| it.key).zip(*booted_as);
+                head = open.job.points.iter().rfind(|it| it.takers.is_none()).map(|it| it.key).zip(*booted_as);
                 (seed, date_ns) = boot.unwrap_or((seed, date_ns));
                 past = Past::Head(upload.clone(), *until_ns, forks.clone());
             }

@@ -154,7 +154,9 @@ impl Queue {
         let open = self.open(root)?;
         let is_doubtful = |loss: &Loss| !loss.of_host || loss.of_sick_host;
         let has_failed = self.losses.range(root.with_siblings()).any(|(_, losses)| losses.iter().any(is_doubtful));
-        let (points, branches) = (&open.job.points, open.pending.len().max(1) as u32);
+        let points = &open.job.points;
+        // However many branches an episode has, it is one use of a stage.
+        let branches = if points.iter().any(|it| it.steps.is_some()) { 1 } else { open.pending.len().max(1) as u32 };
         (!points.is_empty() && !has_failed && self.suspects(root).is_empty()).then(|| Prefix {
             points: points.clone(),
             branches,

@@ -129,7 +129,7 @@ mod tests {
     const KEYS: [PrefixKey; 2] = [PrefixKey([1; 32]), PrefixKey([2; 32])];
 
     fn prefix(points: usize) -> Prefix {
-        let points = (1..).zip(&KEYS[..points]).map(|(at_ns, &key)| SharedPoint { at_ns, key, takers: None });
+        let points = (1..).zip(&KEYS[..points]).map(|(at_ns, &key)| SharedPoint::at(at_ns, key));
         Prefix { points: points.collect(), branches: 20, stops_ns: None }
     }
 

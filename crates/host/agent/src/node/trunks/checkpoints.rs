@@ -1,13 +1,15 @@
 //! Storing trunks on a part's way, where nobody else would stop it. No caller can tell that it has stood still.
 
-use super::{Boot, LEASE_MS, replayed::Past, stored::is_storable, storing::Unstored, worth::is_worth_storing};
+use super::{
+    Boot, LEASE_MS, launch::LEAST_COST, replayed::Past, stored::is_storable, storing::Unstored, worth::is_worth_storing,
+};
 use crate::{
     Answer, Command, Part, PartSpec, State,
     capture::has_crash_cores,
     node::{Node, parts::ForkLineage},
 };
 use lockstep_api::ClusterId;
-use lockstep_episode::PrefixKey;
+use lockstep_episode::{PrefixKey, SharedPoint};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -18,12 +20,13 @@ use tokio::sync::watch;
 pub type NextCheckpoint = watch::Receiver<u64>;
 
 pub(super) struct Checkpoints {
-    pub key: PrefixKey,
-    pub times_ns: Vec<u64>,
+    pub points: Vec<SharedPoint>,
     /// Set if episodes with the same prefix may start there. Otherwise only runs that follow this one's recording can.
     pub boot: Option<Arc<Boot>>,
     /// One that would save less real time than this is left out.
     pub least_cost: Duration,
+    /// The real time that the trunk from which the part has started saves.
+    pub saved: Duration,
 }
 
 /// Times at which a replay has come a third of the rest of its way. Going back by some time then costs at most half as much again.
@@ -34,17 +37,25 @@ pub(super) fn on_the_way(from_ns: u64, to_ns: u64) -> Vec<u64> {
 }
 
 impl Checkpoints {
+    pub fn along_recording(key: PrefixKey, times_ns: Vec<u64>) -> Self {
+        let points = times_ns.into_iter().map(|at_ns| SharedPoint::at(at_ns, key)).collect();
+        Self { points, boot: None, least_cost: LEAST_COST, saved: Duration::ZERO }
+    }
+
     /// The part must not be running yet.
     pub fn book(self, node: Arc<Node>, part: Part, spec: PartSpec, lineage: Arc<ForkLineage>) -> NextCheckpoint {
-        let times_ns = self.times_ns.iter().filter(|_| is_storable(&spec));
-        let stops = Vec::from_iter(times_ns.map(|at_ns| (*at_ns, part.fork_stop_at(*at_ns, LEASE_MS))));
+        let points = self.points.iter().filter(|_| is_storable(&spec));
+        let stops = Vec::from_iter(points.map(|point| (*point, part.fork_stop_at(*point, LEASE_MS))));
         let (tell, next) = watch::channel(0);
         tokio::spawn(async move {
             let mut since = Instant::now();
-            for (at_ns, stop) in stops {
-                tell.send_replace(at_ns);
+            for (SharedPoint { at_ns, key, steps, .. }, stop) in stops {
+                // The end of a step may come at any time, or never.
+                let known_ns = Some(at_ns).filter(|_| steps <= Some(0));
+                tell.send_replace(known_ns.unwrap_or(u64::MAX));
                 let Ok(Answer::Lease { lease, clock_ns }) = stop.await else { return };
-                let cost = since.elapsed();
+                let (at_ns, cost) = (known_ns.unwrap_or(clock_ns), self.saved + since.elapsed());
+                tell.send_replace(at_ns);
                 // One along a recording is restored many times, so its save counts for little.
                 let pays = self.boot.is_none() || is_worth_storing(&part, cost);
                 // A snapshot has no core files, so a replay that began there would lack them.
@@ -58,9 +69,10 @@ impl Checkpoints {
                     Some(Ok((paused, memory_bytes))) => {
                         let past = self.boot.is_none().then(|| Past::of(&spec.episode, at_ns));
                         let boot = self.boot.clone().unwrap_or_else(|| Boot::serving(ClusterId::random(), 0, 0));
-                        node.store_trunk(Unstored { key: self.key, at_ns, past, boot, memory_bytes, cost, paused })
-                            .await;
-                        since = Instant::now();
+                        node.store_trunk(Unstored { key, at_ns, past, boot, memory_bytes, cost, paused }).await;
+                        if steps.is_none() {
+                            since = Instant::now();
+                        }
                     }
                     Some(Err(error)) => tracing::info!(%error, "a trunk is not stored"),
                     None => {}

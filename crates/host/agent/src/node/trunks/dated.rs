@@ -1,20 +1,25 @@
 //! A kept trunk's date is that of its boot, so what was made since comes from its future: a certificate is not yet valid there.
 
 use crate::{PartSpec, files};
-use lockstep_episode::may_hold_credential;
+use lockstep_episode::{Member, SharedPoint, may_hold_credential};
 use std::os::unix::fs::MetadataExt;
 
 const SECOND_NS: u64 = 1_000_000_000;
 
-/// The earliest date at which a trunk may have booted, if all that the members that start later are given is to be older than the trunk at `at_ns`.
+/// The earliest date at which a trunk may have booted, if all that the machines that start later are given is to be older than the trunk at a point.
 /// A trunk with the launch's own date always serves, which is so for every episode that sets `date`.
-pub async fn earliest_boot_ns(spec: &PartSpec, at_ns: u64) -> u64 {
+pub async fn earliest_boot_ns(spec: &PartSpec, point: SharedPoint) -> u64 {
     let spec = spec.clone();
-    tokio::task::spawn_blocking(move || by_late_members(&spec, at_ns)).await.unwrap_or(u64::MAX)
+    tokio::task::spawn_blocking(move || by_late_members(&spec, point)).await.unwrap_or(u64::MAX)
 }
 
-fn by_late_members(spec: &PartSpec, at_ns: u64) -> u64 {
-    let late = || spec.episode.members.iter().filter(|member| member.start_ns >= at_ns);
+fn by_late_members(spec: &PartSpec, SharedPoint { at_ns, steps, .. }: SharedPoint) -> u64 {
+    // A member that has started may be in any of its steps, unless this is its stage.
+    let started = |member: &Member| match steps.filter(|_| member.has_stages) {
+        Some(steps) => steps.into(),
+        None => usize::from(member.start_ns < at_ns),
+    };
+    let late = || spec.episode.members.iter().flat_map(|member| member.machines().skip(started(member)));
     // Text has no time of its own, but was written before its episode was submitted.
     let texts = late().flat_map(|member| member.command.iter().chain(member.env.values()));
     let issued_ns = texts.filter(|text| may_hold_credential(text.as_bytes())).map(|_| spec.epoch_ns);

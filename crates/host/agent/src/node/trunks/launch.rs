@@ -60,7 +60,7 @@ impl Launch {
         } else if let Some((prefix, &point)) = lineage.prefix.as_ref().and_then(|it| Some((it, it.points.first()?))) {
             match (prefix.stops_ns, lineage.steered) {
                 (None, false) => new.share_prefix(prefix).await,
-                (None, true) => new.start_for_caller(point).await,
+                (None, true) => new.start_for_caller(&prefix.points).await,
                 (Some(stops_ns), false) => new.search(point, stops_ns).await,
                 (Some(_), true) => new.replay_for_caller(point).await,
             }
@@ -79,14 +79,23 @@ impl Launch {
     }
 
     /// A caller's cluster leaves nothing in memory, so removing it frees all that it took.
-    async fn start_for_caller(&mut self, SharedPoint { at_ns, key, .. }: SharedPoint) {
-        let wanted = (1, dated::earliest_boot_ns(&self.spec, at_ns).await);
-        let restored = self.node.restore_prefix(key, wanted, &self.spec).await;
-        if restored.is_none() {
-            let least_cost = if self.spec.episode.fork_at_ns == Some(at_ns) { Duration::ZERO } else { LEAST_COST };
-            self.ties.boot = Some(Boot::new(self.id, self.spec.epoch_ns, 1));
-            let (times_ns, boot) = (vec![at_ns], self.ties.boot.clone());
-            self.checkpoints = Some(Checkpoints { key, times_ns, boot, least_cost });
+    async fn start_for_caller(&mut self, points: &[SharedPoint]) {
+        let (mut restored, mut ahead) = (None, Vec::new());
+        for &point in points.iter().rev() {
+            let wanted = (1, dated::earliest_boot_ns(&self.spec, point).await);
+            restored = self.node.restore_prefix(point.key, wanted, &self.spec).await;
+            if restored.is_some() {
+                break;
+            }
+            ahead.insert(0, point);
+        }
+        if let Some(SharedPoint { at_ns, steps, .. }) = ahead.first() {
+            let is_asked_for = steps.is_some() || self.spec.episode.fork_at_ns == Some(*at_ns);
+            let least_cost = if is_asked_for { Duration::ZERO } else { LEAST_COST };
+            let (boot, saved) = restored.as_ref().map(|it| (it.boot.clone(), it.label.cost)).unzip();
+            self.ties.boot = boot.or_else(|| Some(Boot::new(self.id, self.spec.epoch_ns, 1)));
+            let (boot, saved) = (self.ties.boot.clone(), saved.unwrap_or_default());
+            self.checkpoints = Some(Checkpoints { points: ahead, boot, least_cost, saved });
         }
         self.go_on_from(restored).await;
     }
@@ -95,17 +104,14 @@ impl Launch {
         let Some(leaves_ns) = leaves_ns(&self.spec) else { return };
         let restored = self.node.restore_along(key, 0..leaves_ns, &self.spec).await;
         let times_ns = on_the_way(restored.as_ref().map_or(0, |it| it.label.at_ns), leaves_ns);
-        self.checkpoints = Some(Checkpoints { key, times_ns, boot: None, least_cost: LEAST_COST });
+        self.checkpoints = Some(Checkpoints::along_recording(key, times_ns));
         self.go_on_from(restored).await;
     }
 
     async fn search(&mut self, SharedPoint { key, .. }: SharedPoint, stops_ns: [u64; 2]) {
         match self.spec.replay {
             Some(_) => self.copy = self.node.copy_along_recording(self.id, key, stops_ns, &self.spec).await,
-            None => {
-                let times_ns = vec![stops_ns[0]];
-                self.checkpoints = Some(Checkpoints { key, times_ns, boot: None, least_cost: LEAST_COST });
-            }
+            None => self.checkpoints = Some(Checkpoints::along_recording(key, vec![stops_ns[0]])),
         }
     }
 
@@ -127,7 +133,7 @@ impl Launch {
         let host = self.node.host.clone();
         let part = match (self.points.take().zip(self.ties.boot.clone()), self.copy.take()) {
             (Some(((points, from_ns), boot)), copy) => {
-                let route = Route {
+                let mut route = Route {
                     cluster: self.id,
                     spec: self.spec,
                     boot,
@@ -135,8 +141,15 @@ impl Launch {
                     from_ns,
                     saved: self.saved,
                     turn: turn.take(),
+                    stages: Vec::new(),
                 };
-                let part = copy.map_or_else(|| host.start(route.first_spec()), Ok)?;
+                let part = match copy {
+                    Some(copy) => {
+                        route.book_stages(&copy);
+                        copy
+                    }
+                    None => host.start_after(route.first_spec(), |part| route.book_stages(part))?,
+                };
                 self.ties.passed = Some(route.follow(self.node, part.clone()));
                 part
             }

@@ -169,11 +169,11 @@ impl Node {
         spec: &PartSpec,
         lineage: &Arc<ForkLineage>,
     ) -> Option<(Part, ((u64, Duration), Arc<Boot>))> {
-        for &SharedPoint { at_ns, key, takers } in prefix.points.iter().rev() {
+        for &point @ SharedPoint { at_ns, key, takers, .. } in prefix.points.iter().rev() {
             if takers.is_some() && !self.state.lock().trunks.iter().any(|trunk| trunk.key == key) {
                 continue;
             }
-            let wanted = (prefix.branches, dated::earliest_boot_ns(spec, at_ns).await);
+            let wanted = (prefix.branches, dated::earliest_boot_ns(spec, point).await);
             if let Some((copy, boot, cost)) = self.copy_kept(key, wanted, spec).await {
                 return Some((copy, ((at_ns, cost), boot)));
             }
@@ -244,11 +244,11 @@ impl Node {
         copy
     }
 
-    /// Keeps a copy of a part that is paused at a point, and stores it if that is a `fork_at`. The error says why not.
+    /// Keeps a copy of a part that stands still at a point, and stores it if that is a `fork_at`. The error says why not.
     async fn keep_trunk(
         self: &Arc<Self>,
         id: ClusterId,
-        SharedPoint { at_ns, key, takers }: SharedPoint,
+        SharedPoint { at_ns, key, takers, .. }: SharedPoint,
         spec: &PartSpec,
         (boot, cost): (&Arc<Boot>, Duration),
     ) -> Result<()> {

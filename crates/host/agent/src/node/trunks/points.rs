@@ -2,11 +2,12 @@
 //!
 //! The agent does this by itself, so a part never stays paused for a controller that has gone.
 
-use super::Boot;
+use super::{Boot, LEASE_MS};
 use crate::{
-    Command, Part, PartSpec, State,
+    Answer, Command, Error, Part, PartSpec, State,
     node::{Node, parts::ended, time_sharing::Turn},
 };
+use futures_util::{FutureExt, future::BoxFuture};
 use lockstep_api::{ClusterId, Result};
 use lockstep_episode::{PrefixKey, SharedPoint};
 use std::{
@@ -30,6 +31,8 @@ pub struct Route {
     pub saved: Duration,
     /// Others wait for it, so it joins the run queue only at the end.
     pub turn: Option<Turn>,
+    /// A part does not pause at a stage, and only stands still there. These are those stops, in order.
+    pub stages: Vec<(SharedPoint, BoxFuture<'static, Result<Answer, Error>>)>,
 }
 
 impl Route {
@@ -37,36 +40,60 @@ impl Route {
         self.points.iter().copied().filter(|point| Some(point.at_ns) > self.from_ns && point.is_wanted())
     }
 
-    /// What a part that boots is started with.
-    pub fn first_spec(&self) -> PartSpec {
-        PartSpec { until_ns: self.ahead().next().map(|point| point.at_ns).or(self.spec.until_ns), ..self.spec.clone() }
+    fn pauses(&self) -> impl Iterator<Item = SharedPoint> {
+        self.ahead().filter(|point| point.steps.is_none())
     }
 
-    pub fn follow(self, node: Arc<Node>, part: Part) -> Passed {
+    /// The part must not be running yet.
+    pub fn book_stages(&mut self, part: &Part) {
+        let stages = self.ahead().filter(|point| point.steps.is_some());
+        self.stages = stages.map(|point| (point, part.fork_stop_at(point, LEASE_MS).boxed())).collect();
+    }
+
+    /// What a part that boots is started with.
+    pub fn first_spec(&self) -> PartSpec {
+        PartSpec { until_ns: self.pauses().next().map(|point| point.at_ns).or(self.spec.until_ns), ..self.spec.clone() }
+    }
+
+    pub fn follow(mut self, node: Arc<Node>, part: Part) -> Passed {
         let behind = self.points.iter().filter(|point| Some(point.at_ns) <= self.from_ns);
         let (tell, passed) = watch::channel(Vec::from_iter(behind.map(|point| (point.key, Ok(())))));
+        let (pauses, stages) = (Vec::from_iter(self.pauses()), std::mem::take(&mut self.stages));
+        // A copy is paused, and has no goal.
+        let (since, mut goal_ns) = (Instant::now(), self.from_ns.is_none().then(|| self.first_spec().until_ns));
+        let Self { cluster, spec, boot, saved, turn, .. } = self;
         tokio::spawn(async move {
-            let (since, mut goal_ns) = (Instant::now(), self.from_ns.or_else(|| self.first_spec().until_ns));
             let mut head_for = async |until_ns| {
-                if std::mem::replace(&mut goal_ns, until_ns) != until_ns {
+                if goal_ns.replace(until_ns) != Some(until_ns) {
                     // If it has ended, its record says why.
                     let _ = part.command(Command::Resume { until_ns }).await;
                 }
             };
-            for point in Vec::from_iter(self.ahead()) {
+            let keep = async |point: SharedPoint| {
+                let kept = node.keep_trunk(cluster, point, &spec, (&boot, saved + since.elapsed())).await;
+                node.report_load();
+                tell.send_modify(|passed| passed.push((point.key, kept)));
+            };
+            for point in pauses {
                 let _favoured = node.host.favour(&part);
                 head_for(Some(point.at_ns)).await;
                 let there = State::Paused { clock_ns: point.at_ns };
                 if !part.state().wait_for(|state| *state != State::Running).await.is_ok_and(|state| *state == there) {
                     break;
                 }
-                let kept =
-                    node.keep_trunk(self.cluster, point, &self.spec, (&self.boot, self.saved + since.elapsed())).await;
-                node.report_load();
-                tell.send_modify(|passed| passed.push((point.key, kept)));
+                keep(point).await;
             }
-            head_for(self.spec.until_ns).await;
-            node.state.lock().parts.entry(self.cluster).and_modify(|held| held.turn = self.turn);
+            head_for(spec.until_ns).await;
+            for (point, stop) in stages {
+                let (_favoured, mut states) = (node.host.favour(&part), part.state());
+                // Another member may complete set-up sooner, and a trunk then waits there for its branches.
+                let has_stopped = async { drop(states.wait_for(|state| *state != State::Running).await) };
+                let stopped = tokio::select! { biased; stopped = stop => stopped.ok(), () = has_stopped => None };
+                let Some(Answer::Lease { lease, clock_ns }) = stopped else { break };
+                keep(SharedPoint { at_ns: clock_ns, ..point }).await;
+                let _ = part.command(Command::Release { lease }).await;
+            }
+            node.state.lock().parts.entry(cluster).and_modify(|held| held.turn = turn);
         });
         passed
     }

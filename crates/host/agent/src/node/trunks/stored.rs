@@ -12,7 +12,7 @@ use lockstep_api::{
     catalog::{Label, Request, StoredTrunk},
 };
 use lockstep_device::Cpu;
-use lockstep_episode::{PrefixKey, Source};
+use lockstep_episode::{Member, PrefixKey, Source};
 use std::{
     ops::Range,
     sync::Arc,
@@ -33,7 +33,11 @@ pub(super) fn key_here(key: PrefixKey) -> [u8; 32] {
 
 /// A temporary farm may read an image in place, and a key then names it only by its path.
 pub(super) fn is_storable(spec: &PartSpec) -> bool {
-    let mut sources = spec.submitted.iter().flat_map(|it| it.files.iter().map(|file| &file.source).chain(&it.image));
+    let mut sources = spec
+        .submitted
+        .iter()
+        .flat_map(Member::machines)
+        .flat_map(|it| it.files.iter().map(|file| &file.source).chain(&it.image));
     sources.all(|source| matches!(source, Source::Stored(_)))
 }
 
@@ -45,14 +49,16 @@ pub(super) struct Restored {
 }
 
 impl Node {
-    /// From a trunk at a `fork_at` that has room for these branches, and did not boot before this date.
+    /// From a trunk at a `fork_at` that has room for these branches, and did not boot before this date. It is no later than where a caller's cluster is to pause.
     pub(super) async fn restore_prefix(
         &self,
         key: PrefixKey,
         (branches, earliest_ns): (u32, u64),
         spec: &PartSpec,
     ) -> Option<Restored> {
-        self.restore_latest(key, branches, spec, |label| label.past.is_none() && label.epoch_ns >= earliest_ns).await
+        let until_ns = spec.until_ns.filter(|_| spec.steered).unwrap_or(u64::MAX);
+        let serves = |label: &Label| label.past.is_none() && label.epoch_ns >= earliest_ns && label.at_ns <= until_ns;
+        self.restore_latest(key, branches, spec, serves).await
     }
 
     /// From the trunk of the boot whose recording the launch follows.

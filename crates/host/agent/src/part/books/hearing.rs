@@ -161,7 +161,7 @@ impl Books {
             FromGuest::Copied(piece) => self.output.archive.iter_mut().for_each(|archive| archive.add(piece)),
             FromGuest::Scanned { file, found, is_in_base, path } => {
                 // Without it, later runs only search again.
-                let _ = self.host.learn_telltales(self.world.spec(slot), is_in_base, path);
+                let _ = self.host.learn_telltales(self.world.machine(slot), is_in_base, path);
                 if self
                     .recorder
                     .has_room(self.world.members.len() * (SCAN_BYTES + found.count() * size_of::<[u64; 2]>()), turn_ns)
@@ -222,7 +222,7 @@ impl Books {
 
     fn write_core(&mut self, slot: usize, pid: u32, offset: u64, bytes: &[u8]) -> Flow {
         let (most_bytes, member) =
-            (self.world.spec(slot).memory_bytes.saturating_mul(MEMORIES), &mut self.world.members[slot]);
+            (self.world.machine(slot).memory_bytes.saturating_mul(MEMORIES), &mut self.world.members[slot]);
         let path = || crash_core_path(&self.output.folder, &member.record.name, pid);
         if !self.output.members[slot].cores.write(path, offset, bytes, most_bytes)? && offset == 0 {
             member

@@ -34,7 +34,7 @@ use stops::{GuestsStop, Stops};
 const WRITE_AFTER_BYTES: usize = 1 << 20;
 
 pub struct Books {
-    host: Host,
+    pub host: Host,
     pub world: World,
     pub barrier: Barrier,
     pub log: WarpLog,

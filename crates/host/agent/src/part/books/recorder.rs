@@ -18,6 +18,7 @@ use lockstep_world::{
     Ending, World,
     footprint::{members_bytes, share_of},
 };
+use memchr::memmem;
 use serde::{Deserialize, Serialize};
 use std::{io, path::Path, sync::Arc};
 
@@ -29,6 +30,17 @@ const PATH_BYTES: usize = 128;
 const OUTPUT_KIND: u32 = 1 << 16;
 const EXIT_KIND: u32 = 2 << 16;
 const ASSERTIONS_KIND: u32 = 3 << 16;
+
+/// In a member's log of measurements, it parts one machine's from the next one's.
+const NEXT_MACHINE: &[u8] = b"\xff the next machine's measurements \xff";
+
+/// What one of a member's kernels is to follow, of a log that it has come this far in.
+fn give_log(member: &mut lockstep_world::Member, log: &[u8], from: usize, now_ns: u64) {
+    let rest = log.get(from..).unwrap_or_default();
+    let pieces = rest[..memmem::find(rest, NEXT_MACHINE).unwrap_or(rest.len())].chunks(MAX_CHUNK_BYTES);
+    // Even an empty log tells the kernel to measure nothing.
+    pieces.chain([&[][..]]).for_each(|piece| member.inbox.push(now_ns, &ToGuest::Recorded(piece)));
+}
 
 pub struct Recorder {
     /// By slot.
@@ -172,15 +184,28 @@ impl Recorder {
             let all = replay.own_stand_ins.get(&own.index).unwrap_or(&replay.stand_ins).iter();
             let new = all.filter(|(path, _)| !self.files.stand_ins.contains_key(*path));
             new.flat_map(|(path, it)| stand_ins::messages(path, it)).for_each(|it| member.inbox.push(now_ns, &it));
-            // Even an empty log tells the kernel to measure nothing.
-            let pieces = replay.recording.member(own.index).measured[own.measured.len()..].chunks(MAX_CHUNK_BYTES);
-            pieces.chain([&[][..]]).for_each(|piece| member.inbox.push(now_ns, &ToGuest::Recorded(piece)));
+            give_log(member, &replay.recording.member(own.index).measured, own.measured.len(), now_ns);
         }
         if !replay.own_stand_ins.is_empty() {
             self.bar(0, "it put members on one host that had run on hosts with other files".to_owned());
         }
         self.files.stand_ins = replay.stand_ins.clone();
         self.following = Some(replay);
+    }
+
+    /// Tells the new kernel of a member whose step has ended what the last one knew.
+    pub fn begin_machine(&mut self, world: &mut World, slot: usize, now_ns: u64) {
+        let (steps, member, own) = (world.steps_done(slot), &mut world.members[slot], &mut self.members[slot]);
+        own.measured.extend(NEXT_MACHINE);
+        let own_stand_ins = self.following.as_ref().and_then(|replay| replay.own_stand_ins.get(&own.index));
+        let all = own_stand_ins.unwrap_or(&self.files.stand_ins).iter();
+        all.flat_map(|(path, it)| stand_ins::messages(path, it)).for_each(|it| member.inbox.push(now_ns, &it));
+        let Some(recorded) = self.following.as_ref().map(|replay| replay.recording.member(own.index)) else { return };
+        if recorded.register_sets != host_register_sets() {
+            member.inbox.push(now_ns, &ToGuest::RecordedOnOtherCpu);
+        }
+        let from = memmem::find_iter(&recorded.measured, NEXT_MACHINE).nth(steps - 1);
+        give_log(member, &recorded.measured, from.map_or(usize::MAX, |at| at + NEXT_MACHINE.len()), now_ns);
     }
 
     /// For a part that has moved, whose guests have the recording already.

@@ -54,9 +54,9 @@ impl Saved {
         past.check().map_err(|what| unfit(format_args!("no run could have left its {what}")))?;
 
         let anew = if is_continuation { past.world.late_slots(now_ns) } else { Vec::new() };
-        for (_, member) in past.world.members.iter().enumerate().filter(|(slot, _)| !anew.contains(slot)) {
+        for (slot, member) in past.world.members.iter().enumerate().filter(|(slot, _)| !anew.contains(slot)) {
             let index = usize::from(member.record.index);
-            if !is_same_machine(&past.recorded.submitted[index], &spec.submitted[index]) {
+            if !is_same_machine(&past.recorded.submitted[index], &spec.submitted[index], past.world.steps_done(slot)) {
                 return Err(unfit(format_args!("its {} is not this episode's", member.record.name)));
             }
         }
@@ -81,7 +81,10 @@ impl Saved {
     }
 }
 
-fn is_same_machine(saved: &Member, new: &Member) -> bool {
-    let traits = |it: &Member| (it.name.clone(), it.image.clone(), it.files.clone(), it.start_ns, it.strace);
+fn is_same_machine(saved: &Member, new: &Member, steps: usize) -> bool {
+    let traits = |it: &Member| {
+        let Member { image, files, .. } = it.machine(steps).clone();
+        (it.name.clone(), image, files, it.start_ns, it.strace, it.steps.len() > steps)
+    };
     traits(saved) == traits(new)
 }

@@ -40,10 +40,10 @@ impl NewCopy {
         let group = self.runner.host.0.sandbox.sandbox_group()?;
         for &slot in &self.anew {
             let PartRunner { host, books, turns, .. } = &mut self.runner;
-            let member = &spec.episode.members[usize::from(books.world.members[slot].record.index)];
-            turns.slots.insert(slot, turns.launch(host, &group, books, member, slot)?);
-            books.output.members[slot] = MemberOutput::new(&books.output.folder, member);
-            self.runner.take_in_surveys(slot)?;
+            turns.slots.insert(slot, turns.launch(host, &group, books, slot)?);
+            books.output.members[slot] = MemberOutput::new(&books.output.folder, books.world.spec(slot));
+            books.world.members[slot].inbox.push(0, &host.0.telltales.message());
+            turns.take_in_surveys(host, &mut books.world, slot)?;
         }
         let books = &mut self.runner.books;
         if let Some(replay) = &spec.replay {

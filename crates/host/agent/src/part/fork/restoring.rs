@@ -67,9 +67,9 @@ impl NewCopy {
         let wanted = Vec::from_iter((0..world.members.len()).map(|slot| !self.anew.contains(&slot)));
         trees.add_host(books.recorder.base().root(), std::iter::empty());
         for (slot, is_wanted) in wanted.iter().enumerate() {
-            let files = &world.spec(slot).files;
+            let files = &world.machine(slot).files;
             let tree = (*is_wanted && !files.is_empty()).then(|| host.0.file_trees.get(files)).transpose()?;
-            add_trees(&mut trees, slot, world.spec(slot), tree.as_deref())?;
+            add_trees(&mut trees, slot, world.machine(slot), tree.as_deref())?;
             file_trees.push(tree);
         }
         let (group, pages) = (host.0.sandbox.sandbox_group()?, (books.log.page_file().as_fd(), &*turns.page));
@@ -77,11 +77,11 @@ impl NewCopy {
         let home = turns.seating.home;
         let slots =
             guests.filter_map(|(slot, (saved, files))| Some((slot, saved?, files))).map(|(slot, saved, files)| {
-                let base = world.spec(slot).image.as_ref().map(files::local).transpose()?;
+                let base = world.machine(slot).image.as_ref().map(files::local).transpose()?;
                 let root = files.as_ref().map(|tree| tree.root());
                 let guest = Guest::restore(saved, &group, pages, [base, root.as_deref()], home, slot)?;
                 let guest = guest
-                    .map_err(|why| unfit(format_args!("{} could not be rebuilt: {why}", world.spec(slot).name)))?;
+                    .map_err(|why| unfit(format_args!("{} could not be rebuilt: {why}", world.machine(slot).name)))?;
                 Ok(Slot { guest, memory: Default::default(), files, image: base.and_then(Seal::of) })
             });
         turns.slots = slots.collect::<Result<_, Error>>()?;

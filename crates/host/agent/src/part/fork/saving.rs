@@ -40,7 +40,7 @@ impl Fork<'_> {
     pub(super) fn fork_to_save(&self, is_trunk: bool) -> Flow<Result<Unsaved, Error>> {
         // Each guest copies its private pages and its frozen files.
         let copied_bytes = self.turns.slots.iter().enumerate().map(|(place, slot)| {
-            let spec = self.books.world.spec(place);
+            let spec = self.books.world.machine(place);
             slot.memory.bytes + slot.guest.frozen_bytes().min(spec.disk_bytes + spec.memory_bytes)
         });
         if let Err(error) = memory::check_room(copied_bytes.sum()) {
@@ -70,7 +70,7 @@ impl Unsaved {
         let ((forks, file_trees), mut trees): ((Vec<_>, Vec<_>), _) = (guests.into_iter().unzip(), Trees::default());
         // A continuation may give other files to a member that has yet to boot.
         for slot in (0..forks.len()).filter(|slot| past.world.members[*slot].has_booted) {
-            add_trees(&mut trees, slot, past.world.spec(slot), file_trees[slot].as_deref())?;
+            add_trees(&mut trees, slot, past.world.machine(slot), file_trees[slot].as_deref())?;
         }
         cores::pool(&host.0.cores)?.install(|| {
             let guests: io::Result<Vec<_>> =

@@ -90,7 +90,7 @@ fn whole_cap_bytes(spec: &Member) -> u64 {
 impl Slot {
     /// Measures a member that is parked and has had a turn, once it has freed any cache that is too much.
     pub fn guard_host(&mut self, world: &World, slot: usize, page: &ClusterPage, cancelled: &AtomicBool) -> Flow {
-        let (member, spec) = (&world.members[slot], world.spec(slot));
+        let (member, spec) = (&world.members[slot], world.machine(slot));
         let mut store_bytes = self.guest.store_bytes()?;
         if store_bytes > self.memory.least_store_bytes + cache_bytes(spec) {
             self.guest.order(Phase::Reclaim, page, cancelled).map_err(|why| member.lost(why))?;
@@ -103,7 +103,7 @@ impl Slot {
 
     /// Measures what a member takes of the host. One that stays or grows far past its caps is lost.
     pub fn measure_memory(&mut self, world: &World, slot: usize) -> Flow {
-        let (guest, member, spec) = (&self.guest, &world.members[slot], world.spec(slot));
+        let (guest, member, spec) = (&self.guest, &world.members[slot], world.machine(slot));
         let (file_bytes, Tally { private_bytes, gained_bytes }) =
             (guest.file_bytes()?, guest.processes.tally(guest.process_count())?);
         self.memory.share.iter_mut().for_each(|walked| walked.gained_bytes += gained_bytes);

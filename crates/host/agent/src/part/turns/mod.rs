@@ -78,19 +78,25 @@ impl Turns {
         })
     }
 
-    pub fn launch(
-        &self,
-        host: &Host,
-        group: &SandboxGroup,
-        books: &Books,
-        member: &lockstep_episode::Member,
-        slot: usize,
-    ) -> io::Result<Slot> {
+    pub fn launch(&self, host: &Host, group: &SandboxGroup, books: &Books, slot: usize) -> io::Result<Slot> {
+        let member = books.world.machine(slot);
         let tree = (!member.files.is_empty()).then(|| host.0.file_trees.get(&member.files)).transpose()?;
         let base = member.image.as_ref().map(files::local).transpose()?;
         let (files, page) = (tree.as_ref().map(|tree| tree.root()), books.log.page_file().as_fd());
         let guest = Guest::launch(group, page, base, files.as_deref(), self.seating.home, slot)?;
         Ok(Slot { guest, memory: MemoryUse::default(), files: tree, image: base.and_then(Seal::of) })
+    }
+
+    /// Comes between a guest's launch and its first boot. The host's own link counts change with its packages, so they are left out.
+    pub fn take_in_surveys(&self, host: &Host, world: &mut World, slot: usize) -> io::Result<()> {
+        let image = world.machine(slot).image.as_ref();
+        let in_image = image.map(|image| host.0.image_surveys.get(files::local(image)?)).transpose()?;
+        let in_files = self.slots[slot].files.iter().map(|tree| (&tree.survey, false));
+        for (survey, is_in_base) in in_image.iter().map(|survey| (&**survey, true)).chain(in_files) {
+            survey.hard_links.messages(is_in_base).for_each(|it| world.members[slot].inbox.push(0, &it));
+            world.declare(&survey.assertions);
+        }
+        Ok(())
     }
 
     /// Fails if a member may have missed one of its files. It comes before a verdict, an exit code, a copy or a pause.
