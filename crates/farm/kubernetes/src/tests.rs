@@ -71,7 +71,7 @@ fn only_a_cluster_with_no_workers_lets_its_control_plane_take_pods() {
 
 #[test]
 fn the_boot_depends_on_the_nodes_and_not_on_what_is_installed_or_tested() {
-    let key = |table: &str| load(&format!("[kubernetes]\n{table}\n{TEST}")).fork_point(0).unwrap().key;
+    let key = |table: &str| load(&format!("[kubernetes]\n{table}\n{TEST}")).stage_points(0)[0].key;
     assert_eq!(key(""), key("images = ['redis:7']\ninstall = [{ helm = 'chart' }]"));
     for table in ["workers = 1", "version = '1.33.4'", "cpus = 3", "zone = 'a'"] {
         assert_ne!(key(""), key(table), "{table}");
@@ -92,19 +92,18 @@ fn faults_count_from_the_end_of_the_install_and_sweeps_draw_them_for_nodes() {
 fn a_step_sees_only_its_inputs_unless_nobody_has_named_them() {
     let install = "[{ apply = 'crds' }, { helm = 'chart', set = { a = 1 } }, { run = ['x'], inputs = ['kind.yaml'] }, { apply = 'overlay' }]";
     let (episode, folder) = load_with(&format!("[kubernetes]\ninstall = {install}\n{TEST}"), "").unwrap();
-    let (member, test) = test_of(&episode);
-    let root = |nth| format!("/lockstep/steps/{nth}{folder}");
-    assert_eq!(
-        Vec::from_iter(test.install.iter().map(|step| step.folder.clone())),
-        [root(0), root(1), root(2), folder.clone()]
-    );
-    let seen =
-        [root(0) + "/crds", root(1) + "/chart", root(2) + "/kind.yaml", folder.clone(), folder.clone() + "/overlay"];
-    assert!(member.files.len() == seen.len() && member.files.iter().all(|file| seen.contains(&file.path)));
-    assert!(
-        matches!(&test.install[1].action, Action::Helm { release, set, .. } if release == "shop" && set["a"] == "1")
-    );
-    assert!(matches!(test.install[3].action, Action::Apply { is_kustomization: true, .. }));
+    let (member, _) = test_of(&episode);
+    let seen = |machine: &Member| Vec::from_iter(machine.files.iter().map(|file| file.path.replace(&folder, ".")));
+    let wanted: [&[&str]; 5] = [&["./crds"], &["./chart"], &["./kind.yaml"], &[".", "./overlay"], &["."]];
+    assert_eq!(Vec::from_iter(member.machines().map(seen)), wanted);
+    assert!(member.steps.iter().map(|step| step.is_kept).eq([true, true, true, false]));
+    let step = |nth| match plan_of(member.machine(nth)) {
+        Some(Plan::Test(_, test)) => test.step.unwrap(),
+        _ => panic!("it is no step"),
+    };
+    assert!((0..4).all(|nth| step(nth).folder == folder));
+    assert!(matches!(step(1).action, Action::Helm { release, set, .. } if release == "shop" && set["a"] == "1"));
+    assert!(matches!(step(3).action, Action::Apply { is_kustomization: true, .. }));
     assert_eq!(member.command, [PROGRAM, "./e2e.sh", "quick"]);
     assert_eq!((member.verdict, member.working_dir.clone()), (true, Some(folder)));
 }
