@@ -1,23 +1,11 @@
-//! Builds the members' program with a second Cargo, since it must be static and small whatever builds the rest.
+//! Builds the members' program.
 
-use std::{env, fs, path::PathBuf, process::Command};
-
-/// Naming it keeps the flags from build scripts.
-const TARGET: &str = "x86_64-unknown-linux-gnu";
+#[path = "../suite/static_program.rs"]
+mod static_program;
 
 fn main() {
-    for source in ["../../guest/netpol", "../../guest/node", "../../guest/node-plan", "../../../Cargo.toml"] {
+    for source in ["../../guest/netpol", "../../guest/node", "../../guest/node-plan"] {
         println!("cargo::rerun-if-changed={source}");
     }
-    let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));
-    let target = out.ancestors().nth(4).expect("OUT_DIR is inside the target folder").join("node");
-    let status = Command::new(env::var_os("CARGO").expect("Cargo sets it"))
-        .args(["build", "--package=lockstep-node", "--profile=node", "--target", TARGET, "--target-dir"])
-        .arg(&target)
-        .env("CARGO_ENCODED_RUSTFLAGS", "-Ctarget-feature=+crt-static")
-        .env_remove("RUSTC_WORKSPACE_WRAPPER")
-        .status()
-        .expect("Cargo can be run");
-    assert!(status.success(), "lockstep-node did not build");
-    fs::copy(target.join(TARGET).join("node/lockstep-node"), out.join("lockstep-node")).expect("it can be copied");
+    static_program::build("lockstep-node");
 }

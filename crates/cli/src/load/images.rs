@@ -12,7 +12,7 @@ pub struct Images {
     pub folder: Option<PathBuf>,
 }
 
-fn cache(name: &str) -> PathBuf {
+pub fn cache(name: &str) -> PathBuf {
     dirs::cache_dir().unwrap_or_default().join("lockstep").join(name)
 }
 
@@ -22,12 +22,14 @@ impl Images {
         let own = self.folder.as_ref().and_then(|folder| folder.canonicalize().ok());
         let left_out = |root: &Path| crate::folder::written::below(root, &[]).into_iter().chain(own.clone()).collect();
         let mut supplier = Supplier::new(cache("kubernetes"), &left_out, &|news| eprintln!("{news}"));
+        let suites = lockstep_suite::Supplier::new(&cache("suites"), &left_out, &|news| eprintln!("{news}"));
         let _ = lockstep_api::tls::provider().install_default();
         for episode in episodes {
             let resolve = async {
                 supplier.give_node_images(episode)?;
                 images.resolve(episode, |name| eprintln!("Pulling {name}")).await?;
-                supplier.give_files(episode, &mut images).await
+                supplier.give_files(episode, &mut images).await?;
+                suites.give_files(episode)
             };
             resolve.await.map_err(|error| Exit::BAD_INPUT.because(error))?;
         }

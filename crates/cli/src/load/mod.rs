@@ -4,12 +4,12 @@ mod images;
 mod inputs;
 pub mod toolchain;
 
-pub use inputs::Inputs;
+pub use images::cache;
+pub use inputs::{Input, Inputs};
 
 use crate::exit::{Exit, Failure, Result};
-use inputs::Input;
 use itertools::Itertools;
-use lockstep_episode::{ComposeProject, Computing, Episode, Loader, Programs, Warp, limits, units};
+use lockstep_episode::{ComposeProject, Computing, Episode, GivenTest, Loader, Programs, Warp, limits, units};
 use lockstep_packing::saved::is_saved_cluster;
 use std::{
     collections::HashMap,
@@ -67,6 +67,8 @@ pub struct Overrides {
     /// That branch is still forked at an explicit `fork_at`, so that a kept trunk can serve it.
     #[arg(skip)]
     keeps_fork: bool,
+    #[arg(skip)]
+    test: Option<GivenTest>,
     #[command(flatten)]
     tracing: Tracing,
 }
@@ -109,6 +111,12 @@ impl Overrides {
         Self { keeps_fork, ..self.clone() }
     }
 
+    /// The command runs in the current folder.
+    pub fn give_test(&mut self, command: Vec<String>, each: bool) -> Result<()> {
+        self.test = Some(GivenTest { command, folder: std::env::current_dir()?, each });
+        Ok(())
+    }
+
     pub async fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
         let mut episode = self.loader(programs)(&path.to_owned().into())?;
         self.images.resolve(std::slice::from_mut(&mut episode)).await.map(|()| episode)
@@ -124,6 +132,7 @@ impl Overrides {
         let mut loader = Loader::new(programs, &self.set)
             .with_duration(self.duration)
             .with_verdicts(&self.verdict)
+            .with_test(self.test.as_ref())
             .with_compose(lockstep_compose::read, project)
             .with_kubernetes(lockstep_kubernetes::expand);
         move |Input { path, prefix }| {
@@ -148,10 +157,11 @@ impl Overrides {
         if let Some(name) = &self.branch {
             let branch = episode.branches.iter().find(|branch| branch.name == *name);
             let branch = branch.ok_or_else(|| format!("it has no branch `{name}`; `lockstep check` lists them"))?;
-            episode = match episode.fork_at_ns.filter(|_| self.keeps_fork) {
-                Some(_) => Episode { branches: vec![branch.clone()], ..episode.clone() },
-                None => episode.only_branch(branch),
-            };
+            episode =
+                match episode.fork_at_ns.filter(|_| self.keeps_fork || lockstep_suite::forks::are_wanted(&episode)) {
+                    Some(_) => Episode { branches: vec![branch.clone()], ..episode.clone() },
+                    None => episode.only_branch(branch),
+                };
         }
         episode.spread = self.spread.or(episode.spread);
         episode.warp = match (self.warp, self.slack, episode.warp) {

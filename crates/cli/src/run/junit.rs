@@ -94,6 +94,7 @@ impl Cases {
         }
         let report = &finished.report;
         let mut status = match report.outcome {
+            _ if finished.skipped => TestCaseStatus::skipped(),
             Outcome::Untried => TestCaseStatus::skipped(),
             Outcome::Pass => TestCaseStatus::success(),
             Outcome::Fail | Outcome::Timeout => TestCaseStatus::non_success(NonSuccessKind::Failure),
@@ -110,8 +111,10 @@ impl Cases {
             rerun.set_type(if report.flaky { "flaky" } else { "lost-attempt" }).set_message(reason.as_str());
             status.add_rerun(rerun);
         }
-        let mut case = TestCase::new(finished.title.as_str(), status);
-        case.set_classname("lockstep").set_time(Duration::try_from_secs_f64(report.wall_seconds).unwrap_or_default());
+        let title = finished.title.as_str();
+        let (name, class) = finished.test.as_ref().map_or((title, COMMAND), |test| (&test.name, title));
+        let mut case = TestCase::new(name, status);
+        case.set_classname(class).set_time(Duration::try_from_secs_f64(report.wall_seconds).unwrap_or_default());
         case.add_property(("cluster_seconds".to_owned(), report.cluster_seconds.to_string()));
         case.add_property(("id".to_owned(), finished.cluster.to_string()));
         case.add_properties(report.seed.map(|seed| ("seed".to_owned(), seed.to_string())));
@@ -123,12 +126,17 @@ impl Cases {
     }
 
     /// A case for each test that one of an episode's members ran.
-    fn add_own_tests(&mut self, Finished { report, folder, title, cluster, .. }: &Finished) -> Result<()> {
+    fn add_own_tests(&mut self, Finished { report, folder, title, cluster, test, .. }: &Finished) -> Result<()> {
         for member in &cases::members(folder.path()) {
             let (code, has_failed) = (report.exit_codes.get(member), !report.outcome.is_clean());
-            for test in cases::read(folder.path(), member, has_failed && code != Some(&0))
-                .map_err(Failure::writing(folder.path()))?
-            {
+            let mut own = cases::read(folder.path(), member, has_failed && code != Some(&0))
+                .map_err(Failure::writing(folder.path()))?;
+            // The episode's case stands for a test that has a fork of its own, and only its parts are left.
+            if let Some(test) = test {
+                let has_parts = own.len() > 1;
+                own.retain(|it| has_parts && test.name != it.name && !test.name.ends_with(&format!("::{}", it.name)));
+            }
+            for test in own {
                 let status = match test.status {
                     Status::Passed => TestCaseStatus::success(),
                     Status::Skipped => TestCaseStatus::skipped(),

@@ -13,6 +13,7 @@ mod progress;
 mod replay;
 mod save;
 mod search;
+mod suite;
 mod summary;
 mod uploads;
 mod whole_plans;
@@ -25,7 +26,7 @@ use crate::{
     exit::{Exit, Result},
     folder::{self, written},
     interrupt::Interrupt,
-    load::{self, Inputs, Overrides, toolchain},
+    load::{self, Input, Inputs, Overrides, toolchain},
     print::Printer,
 };
 use clap::{
@@ -49,6 +50,11 @@ pub enum Command {
     ///
     /// It uses the farm that --server names. Without one, it starts a temporary farm on this machine.
     Run(Run),
+    /// Run your own test suite against an episode's cluster
+    ///
+    /// The command runs inside the cluster, in a copy of this folder, with your shell's toolchain. As in:
+    /// lockstep test --each -- go test ./e2e/...
+    Test(suite::Test),
     /// Look for failures with the faults that an episode's sweeps allow, and shrink each
     ///
     /// It exits with 1 if it found any, and with 3 if branches got no verdict, which could hide one. Each distinct failure
@@ -88,6 +94,13 @@ pub enum Command {
 pub struct Run {
     #[command(flatten)]
     inputs: Inputs,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// The flags that `run` and `test` share.
+#[derive(clap::Args)]
+struct Options {
     /// Run each episode this many times, into DIR/EPISODE-0, DIR/EPISODE-1 and so on
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     repeat: Option<u32>,
@@ -139,7 +152,14 @@ fn keep_passes() -> impl TypedValueParser<Value = KeepPasses> {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Run(run) => run.results.junit.around(async |cases| run.run(printer, cases).await).await,
+            Self::Run(Run { inputs, options }) => {
+                options
+                    .results
+                    .junit
+                    .around(async |cases| options.run(&inputs.find(printer)?, printer, cases).await)
+                    .await
+            }
+            Self::Test(test) => test.run(printer).await,
             Self::Search(search) => search.run(printer).await,
             Self::Shrink(shrink) => shrink.run(printer).await,
             Self::Retry(retry) => retry.run(printer).await,
@@ -193,23 +213,32 @@ impl Results {
     }
 }
 
-impl Run {
-    async fn run(&self, printer: Printer, cases: &mut Cases) -> Result<Exit> {
-        let files = self.inputs.find(printer)?;
+impl Options {
+    async fn run(&self, files: &[Input], printer: Printer, cases: &mut Cases) -> Result<Exit> {
         let fresh = self.fresh || self.repeat.is_some();
         let overrides = self.overrides.keeping_fork(!fresh);
         let destination = &Destination::at(self.results.out.clone());
         let (repeat, numbered) = (self.repeat.unwrap_or(1), self.repeat.is_some());
-        let episodes = files.iter().zip(load::load_all(&files, &overrides, self.place.programs()).await?);
-        let episodes = &episodes
+        let episodes = files.iter().zip(load::load_all(files, &overrides, self.place.programs()).await?);
+        let episodes = &mut episodes
             .map(|(file, episode)| destination.spare_file(&file.path, episode, numbered))
             .collect::<Result<Vec<_>>>()?;
-        cases.await_only(collect::titles(episodes, repeat, numbered).map(|(_, title)| title).take(UNSENT_LISTED));
+        let await_all = |cases: &mut Cases, episodes: &[_]| {
+            cases.await_only(collect::titles(episodes, repeat, numbered).map(|(_, title)| title).take(UNSENT_LISTED));
+        };
+        await_all(cases, episodes);
         if !self.place.detach {
             destination.prepare()?;
         }
         let interrupt = &mut Interrupt::catch()?;
         let (client, temporary) = &self.place.connect(episodes, interrupt).await?;
+        let own = [Some(&*destination.out), self.results.junit.path.as_deref()];
+        let uploader = &written::left_out_by(client, own.into_iter().flatten());
+        let listing = suite::Listing { client, uploader, temporary: temporary.as_ref(), destination, fresh };
+        if let Some(exit) = listing.run(episodes, printer, cases, interrupt).await? {
+            return Ok(exit);
+        }
+        await_all(cases, episodes);
         let mut submission = Submission {
             episodes: episodes.clone(),
             repeat,
@@ -221,8 +250,6 @@ impl Run {
             ..Submission::default()
         };
         toolchain::compare_with_shell(&submission.episodes, printer);
-        let own = [Some(&*destination.out), self.results.junit.path.as_deref()];
-        let uploader = written::left_out_by(client, own.into_iter().flatten());
         printer.left_out(&interrupt.or(uploader.upload(&mut submission.episodes).err_into()).await?);
         let batch = self.place.submit(client, submission, interrupt).await?;
         if temporary.is_none() {

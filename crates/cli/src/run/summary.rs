@@ -12,6 +12,7 @@ use lockstep_api::{Batch, Canceller, ClusterId, FailureGroup, Outcome, Report, w
 use lockstep_episode::Episode;
 use lockstep_record::{AssertionTable, KILLED_CODE};
 use lockstep_search::failure::Groups;
+use lockstep_suite::forks::{self, TestName};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Write},
@@ -42,6 +43,12 @@ pub struct Finished {
     /// How many members' files its folder lacks, since they went with their host.
     #[serde(skip_serializing_if = "is_zero")]
     lost_members: usize,
+    /// The one test of a suite that it ran.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub test: Option<TestName>,
+    /// Its runner skipped that test, and nothing failed.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub skipped: bool,
     /// Its view on the farm's page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub page: Option<String>,
@@ -81,12 +88,15 @@ impl Finished {
         let suspects = report.culprit.iter().chain(unfinished.map(|member| &member.name));
         let suspects = suspects.unique().take(SUSPECTS_SHOWN).cloned().collect();
         let has_duration = episode.is_some_and(|episode| episode.duration_ns.is_some());
-        Self { report, cluster, has_duration, folder, lost_members, page: None, title, suspects, alone }
+        let skipped = report.outcome.is_clean() && report.assertions.iter().any(|it| it.message == forks::SKIPPED);
+        let test = forks::test_of(folder.path()).map(|test| test.id);
+        Self { report, cluster, test, skipped, has_duration, folder, lost_members, page: None, title, suspects, alone }
     }
 
     pub fn headline(&self) -> String {
         let Report { outcome, cluster_seconds, wall_seconds, shared_seconds, warps, .. } = self.report;
         let outcome = match outcome {
+            _ if self.skipped => "skip".to_owned(),
             Outcome::Pass | Outcome::Untried => word(outcome),
             _ => word(outcome).to_uppercase(),
         };
@@ -186,6 +196,8 @@ pub struct Summary {
     printer: Printer,
     expected: u64,
     damaged: u64,
+    /// By their outcomes, the tests that their runners skipped. They are in `counts` too.
+    skipped: BTreeMap<Outcome, u64>,
     counts: BTreeMap<Outcome, u64>,
     cluster_seconds: f64,
     boots: BTreeSet<String>,
@@ -212,6 +224,7 @@ impl Summary {
             printer,
             expected,
             damaged: 0,
+            skipped: BTreeMap::new(),
             counts: BTreeMap::new(),
             cluster_seconds: 0.0,
             boots: BTreeSet::new(),
@@ -231,6 +244,7 @@ impl Summary {
         let outcome = finished.report.outcome;
         let count = self.counts.entry(outcome).or_default();
         *count += 1;
+        *self.skipped.entry(outcome).or_default() += u64::from(finished.skipped);
         if finished.report.bad_input && self.refusal.is_none() {
             self.refusal =
                 finished.report.reason.as_ref().map(|why| harmless(&format!("{}: {why}", finished.title)).to_string());
@@ -247,7 +261,7 @@ impl Summary {
             passed && !(finished.report.notices.is_empty() && finished.report.host_notices.is_empty()),
             !finished.report.retries.is_empty(),
         );
-        self.with_notices += u64::from(noticed && outcome == Outcome::Pass);
+        self.with_notices += u64::from(noticed && outcome == Outcome::Pass && !finished.skipped);
         self.retried += u64::from(retried);
         self.flaky += u64::from(finished.report.flaky);
         let remarkable = passed && (noticed || retried);
@@ -255,7 +269,7 @@ impl Summary {
         let is_first = self.groups.add(&finished.title, Some(finished.cluster), &finished.report.failures, 1);
         let is_detailed = if remarkable { self.remarkable } else { *count } <= DETAILED
             || is_first && self.groups.fingerprints().len() <= CAUSES_DETAILED;
-        if passed && is_large && !(remarkable && is_detailed) && !self.printer.json {
+        if passed && !finished.skipped && is_large && !(remarkable && is_detailed) && !self.printer.json {
             return Ok(());
         }
         self.printer.value(finished, || {
@@ -298,7 +312,8 @@ impl Summary {
             if let Some(url) = page {
                 writeln!(io::stdout(), "the batch's page: {url}")?;
             }
-            let counts = self.counts.iter().map(|(outcome, count)| match outcome {
+            let counts = self.counts.iter().map(|(outcome, count)| (outcome, count - self.skipped[outcome]));
+            let counts = counts.filter(|(_, count)| *count > 0).map(|(outcome, count)| match outcome {
                 Outcome::Pass if self.with_notices > 0 => {
                     format!("{count} passed ({} with notices)", self.with_notices)
                 }
@@ -309,7 +324,7 @@ impl Summary {
                 Outcome::Incomplete => format!("{count} incomplete"),
                 Outcome::ClusterFailed => format!("{count} could not be finished"),
             });
-            let others = [(self.retried, "retried"), (self.flaky, "flaky")];
+            let others = [(self.skipped.values().sum(), "skipped"), (self.retried, "retried"), (self.flaky, "flaky")];
             let others = others.into_iter().filter(|(count, _)| *count > 0);
             let mut counts = counts.chain(others.map(|(count, what)| format!("{count} {what}")));
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
@@ -358,6 +373,9 @@ impl Summary {
                 "the farm was restored, and not all passed as it ran them again\n help: `lockstep collect {}` gets those runs",
                 batch.id
             )));
+        }
+        if exit == Exit::PASSED && done > 0 && self.skipped.values().sum::<u64>() == done {
+            return Err(Exit::FAILED.because("every test was skipped, so nothing was tested"));
         }
         // Of several episodes' codes the highest stands, so a lost one outranks a failed one.
         self.unless_refused(if saved.cluster_failed > 0 { Exit::SERVICE } else { exit })

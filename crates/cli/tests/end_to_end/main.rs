@@ -118,6 +118,7 @@ mod stalled_callers;
 mod stored;
 mod stored_trunks;
 mod streams;
+mod suites;
 mod surroundings;
 mod team_rights;
 mod team_shares;

@@ -8,6 +8,7 @@ mod keys;
 mod merge;
 mod networks;
 mod node;
+mod ports;
 mod privileges;
 mod scalars;
 mod service;
@@ -21,7 +22,7 @@ use lockstep_episode::{ComposeProject, ComposeServices, FaultClass, FileError, M
 use networks::Networks;
 use node::{Map, Node, Value, whole_file};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 use variables::Variables;
@@ -60,14 +61,18 @@ pub fn read(asked: &ComposeProject) -> Result<ComposeServices> {
     top.finish()?;
 
     let mut project = Project { name, variables, services: services.clone(), networks, volumes };
-    let mut members = Vec::new();
+    let (mut members, mut ports) = (Vec::new(), BTreeMap::new());
     for (name, node) in &services {
-        members.extend(project.members(name, node)?);
+        let replicas = project.members(name, node)?;
+        for first in replicas.iter().take(1) {
+            ports.extend(ports::published(node).into_iter().map(|(outer, inner)| (outer, (first.name.clone(), inner))));
+        }
+        members.extend(replicas);
     }
     project.networks.attach(&mut members)?;
     project.volumes.binds.attach(&mut members);
     spare_jobs(&mut members);
-    Ok(ComposeServices { members, variables: project.variables.used.take() })
+    Ok(ComposeServices { members, ports, variables: project.variables.used.take() })
 }
 
 fn top_variables(asked: &ComposeProject, folder: &Path) -> Result<Variables> {

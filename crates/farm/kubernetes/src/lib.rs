@@ -3,13 +3,11 @@
 //! [`expand`] only reads the user's files. Each member that it makes runs `lockstep-node` with a plan, and a [`Supplier`]
 //! later gives it that program, its image and whatever else the plan needs.
 
-mod cache;
 mod kind;
 mod kubeadm;
 mod node_image;
 mod patches;
 mod software;
-mod staging;
 mod steps;
 mod supply;
 #[cfg(test)]
@@ -21,6 +19,7 @@ pub use supply::Supplier;
 use kind::{Layout, Role};
 use lockstep_episode::{Invalid, Kubernetes, KubernetesMembers, Member, Step, limits::MAX_MEMBERS, member_address};
 use lockstep_node_plan::{self as plan, API_PORT, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
+use lockstep_suite::{cache, staging};
 use std::{collections::BTreeMap, net::SocketAddrV4};
 
 /// With a version after it, the name of a node's image that is yet to be built or found in the cache.

@@ -139,8 +139,12 @@ impl Retry {
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
             let new = load::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
+            let mut episodes = vec![old, new];
+            if let Some(test) = lockstep_suite::forks::test_of(folder.path()) {
+                episodes.iter_mut().for_each(|episode| lockstep_suite::forks::pin(episode, &test));
+            }
             let search = SearchSettings::new(Goal::Retry, for_ns);
-            Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
+            Ok(Plan { episodes, results: Some(folder), search, retry })
         };
         shared.run(plan, out, printer).await
     }

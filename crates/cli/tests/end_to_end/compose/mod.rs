@@ -11,6 +11,7 @@ mod registries;
 mod services;
 mod spared;
 mod stops;
+mod suites;
 mod templates;
 mod volumes;
 

@@ -31,7 +31,9 @@ pub struct ComposeProject {
 #[derive(Default)]
 pub struct ComposeServices {
     pub members: Vec<Member>,
-    /// The names of those that its files use.
+    /// The published TCP ports, each with the member and the port that it leads to.
+    pub ports: BTreeMap<u16, (String, u16)>,
+    /// The names of the variables that its files use.
     pub variables: BTreeSet<String>,
 }
 

@@ -163,9 +163,6 @@ impl Reading<'_> {
     ) -> Result<Option<KubernetesMembers>, Problem> {
         let refuse = |key, message: &str, help: &str| Err(Problem::at_top(Invalid::new(key, message, help)));
         let (table, read) = match (&file.kubernetes, read) {
-            (None, _) if file.test.is_some() => {
-                return refuse("test", "[test] needs a [kubernetes] table", "use a [[member]] with `verdict = true`");
-            }
             (None, _) => return Ok(None),
             (Some(_), None) => {
                 return refuse("kubernetes", "[kubernetes] cannot be read here", "use the `lockstep` command");
@@ -208,10 +205,10 @@ impl Reading<'_> {
             images: table.images.iter().map(fill).collect::<Result<_, _>>()?,
             install: table.install.iter().map(|step| self.step(step)).collect::<Result<_, _>>()?,
             zones: self.words(table.zone.as_ref().map_or(&[], |zones| &zones.0)).within(table)?,
-            folder: test.map_or_else(|| self.folder(table), |test| self.folder(&test.command))?,
+            folder: test.map_or_else(|| self.folder(table), |test| self.test_folder(test))?,
             inputs: self.paths(test.map_or(&[], |test| &test.inputs))?,
             node: members::shared_settings(&node, None, self.vars, self.sources, self.measured)?,
-            test: test.map_or(Ok(Member::new("", [""; 0])), |test| self.test(test))?,
+            test: test.map_or(Ok(Member::new("", [""; 0])), |test| self.in_cluster(test))?,
         })
     }
 
@@ -273,11 +270,11 @@ impl Reading<'_> {
         members::existing(path, self.vars, self.sources)
     }
 
-    fn paths(&self, paths: &[At<PathBuf>]) -> Result<Vec<PathBuf>, Problem> {
+    pub fn paths(&self, paths: &[At<PathBuf>]) -> Result<Vec<PathBuf>, Problem> {
         paths.iter().map(|path| self.path(path)).collect()
     }
 
-    fn folder<T>(&self, of: &At<T>) -> Result<PathBuf, Problem> {
+    pub fn folder<T>(&self, of: &At<T>) -> Result<PathBuf, Problem> {
         let real = Path::canonicalize(&self.sources.folder_of(of));
         real.map_err(|error| Problem::new(Some(of.span()), error.to_string(), "check the path of the episode file"))
     }

@@ -19,6 +19,7 @@ pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
 pub use kubernetes::{InstallAction, InstallStep, Kubernetes, KubernetesMembers, KubernetesReader};
 pub use members::Programs;
+pub use test::GivenTest;
 pub(crate) use {
     error::Problem,
     faults::Names,
@@ -27,7 +28,7 @@ pub(crate) use {
     write::Keys,
 };
 
-use crate::{Branch, Episode, ForkPoint, Member, Warp, limits, suggest, units, upgrade, validate};
+use crate::{Branch, Episode, ForkPoint, Warp, limits, suggest, units, upgrade, validate};
 use compose::ForkAt;
 use error::Locate;
 use include::Sources;
@@ -54,6 +55,7 @@ pub struct Loader<'a> {
     kubernetes: Option<KubernetesReader>,
     duration_ns: Option<u64>,
     verdicts: &'a [String],
+    test: Option<&'a GivenTest>,
 }
 
 impl<'a> Loader<'a> {
@@ -67,6 +69,7 @@ impl<'a> Loader<'a> {
             kubernetes: None,
             duration_ns: None,
             verdicts: &[],
+            test: None,
         }
     }
 
@@ -88,6 +91,11 @@ impl<'a> Loader<'a> {
     /// These Compose services give the verdict, beside any members that a file names.
     pub fn with_verdicts(self, verdicts: &'a [String]) -> Self {
         Self { verdicts, ..self }
+    }
+
+    /// It is laid over each file's `[test]`.
+    pub fn with_test(self, test: Option<&'a GivenTest>) -> Self {
+        Self { test, ..self }
     }
 
     fn services(&self, file: &EpisodeFile, vars: &Vars, sources: &Sources) -> Result<ComposeServices, FileError> {
@@ -113,9 +121,10 @@ impl<'a> Loader<'a> {
         let mut file: EpisodeFile = sources.deserialize().map_err(locate)?;
         file.duration = self.duration_ns.map(Duration).or(file.duration);
         file.default_duration &= self.duration_ns.is_none();
+        self.test.map_or(Ok(()), |given| given.lay_over(&mut file, text)).map_err(locate)?;
         let vars = Vars::of(&file, self.set, text).map_err(locate)?;
-        let ComposeServices { members: services, variables } = self.services(&file, &vars, &sources)?;
-        vars::check_set(&file, self.set, text, variables).map_err(locate)?;
+        let services = self.services(&file, &vars, &sources)?;
+        vars::check_set(&file, self.set, text, services.variables.clone()).map_err(locate)?;
         let mut episode = resolve(&file, &vars, &sources, services, path, self, is_typed).map_err(locate)?;
         write::written_version(text).into_iter().for_each(|version| episode.upgrade_from(version));
         Ok(episode)
@@ -190,7 +199,7 @@ fn resolve(
     file: &EpisodeFile,
     vars: &Vars,
     sources: &Sources,
-    mut services: Vec<Member>,
+    ComposeServices { members: mut services, ports, .. }: ComposeServices,
     path: &Path,
     Loader { programs, measured, verdicts, kubernetes, .. }: &mut Loader,
     is_typed: bool,
@@ -202,12 +211,15 @@ fn resolve(
     compose::give_verdicts(verdicts, &mut services).map_err(Problem::at_top)?;
     let cluster = kubernetes::Reading { vars, sources, measured }.members(file, *kubernetes)?;
     services.extend(cluster.iter().flat_map(|cluster| cluster.members.clone()));
+    let test = kubernetes::Reading { vars, sources, measured }.without_cluster(file, &services, ports)?;
     let fork_at = file.fork_at.or(cluster.as_ref().map(|_| ForkAt::SetupComplete));
+    let fork_at = fork_at.or_else(|| test::default_fork_at(file));
     validate::check_member_count(services.len()).map_err(Problem::at_top)?;
     let groups = members::expand(file, vars, services.len() as u16, sources, measured)?;
 
     let mut episode = Episode::new(file.name.as_deref().unwrap_or(&stem), Vec::new());
     episode.members = services.iter().chain(groups.iter().flat_map(|group| &group.members)).cloned().collect();
+    episode.members.extend(test.clone());
     upgrade::guess_tables(&mut episode.members);
     episode.limit_ns = file.limit.map_or(limits::DEFAULT_LIMIT_NS, |limit| limit.0);
     episode.patience_ns = file.patience.map(|patience| patience.0);
@@ -256,6 +268,9 @@ fn resolve(
             episode.check_member(member, &mut taken).within(group.table)?;
             programs.check(member, Some(folder)).within(group.table)?;
         }
+    }
+    for (member, table) in test.iter().zip(&file.test) {
+        episode.check_member(member, &mut taken).within(table)?;
     }
     episode.check_zones().map_err(Problem::at_top)?;
     let names = Names::of(&episode.members);

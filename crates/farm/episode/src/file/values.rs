@@ -13,6 +13,15 @@ pub struct At<T> {
 }
 
 impl<T> At<T> {
+    /// For a value that stands in for one which the file lacks.
+    pub fn new(offset: usize, value: T) -> Self {
+        Self { value: toml::Spanned::new(offset..offset, value) }
+    }
+
+    pub fn get_mut(&mut self) -> &mut T {
+        self.value.get_mut()
+    }
+
     pub fn span(&self) -> Range<usize> {
         self.value.span()
     }

@@ -2,8 +2,9 @@
 
 use std::{
     fmt::Display,
-    fs::{self, File},
-    io,
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -45,6 +46,16 @@ impl Cache {
         }
         lock.set_modified(SystemTime::now())?;
         Ok(whole)
+    }
+
+    /// A file with these contents, and the fixed time.
+    pub fn file(&self, contents: &[u8], mode: u32) -> io::Result<PathBuf> {
+        self.get(&format!("file-{}-{mode:o}", blake3::hash(contents)), |path| {
+            let mut file = File::create_new(path)?;
+            file.write_all(contents)?;
+            file.set_permissions(Permissions::from_mode(mode))?;
+            file.set_modified(fixed_time())
+        })
     }
 
     fn sweep(&self) -> io::Result<()> {

@@ -1,0 +1,276 @@
+//! `lockstep test` and the `[test]` table. Each runner's own report, from a run outside, is the judge.
+
+use crate::support::{Finished, Scratch, repository};
+use lockstep_record::cases::{self, Status};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+
+/// A server that counts its callers, so a test can tell whether it has the cluster to itself.
+const CLUSTER: &str = r#"
+[[member]]
+name = "db"
+command = ["sh", "-c", "n=0; while :; do n=$((n + 1)); echo $n | busybox nc -l -p 7000; done"]
+"#;
+const ASK: &str = "busybox nc db 7000 < /dev/null";
+
+/// By their names, whether tests have passed, failed or been skipped.
+type Outcomes = BTreeMap<String, &'static str>;
+
+impl Scratch {
+    /// A project in a folder of its own, so that the caches are no part of it.
+    fn project(keys: &str, files: &[(&str, &str)]) -> Self {
+        let scratch = Self::new();
+        scratch.write("project/episode.toml", format!("{CLUSTER}[test]\nstart = '1s'\n{keys}"));
+        files.iter().for_each(|(name, text)| _ = scratch.write(&format!("project/{name}"), text));
+        scratch
+    }
+
+    fn in_project(&self, args: &[&str]) -> Finished {
+        let mut command = self.command(args);
+        command.current_dir(self.path("project"));
+        Finished::of(command)
+    }
+
+    fn test(&self, args: &[&str]) -> Finished {
+        self.in_project(&[&["test", "--out", "../out", "--junit", "../junit.xml"], args].concat())
+    }
+
+    fn outcomes(&self, junit: &str) -> Outcomes {
+        let word = |status| match status {
+            Status::Passed => "pass",
+            Status::Skipped => "skip",
+            _ => "fail",
+        };
+        cases::in_file(&self.path(junit)).unwrap().into_iter().map(|case| (case.name, word(case.status))).collect()
+    }
+
+    fn put_first_on_path(&mut self, folder: &str) {
+        self.set_env("PATH", &format!("{}:{}", self.path(folder).display(), std::env::var("PATH").unwrap()));
+    }
+}
+
+fn outcomes<const N: usize>(pairs: [(&str, &'static str); N]) -> Outcomes {
+    pairs.into_iter().map(|(name, outcome)| (name.to_owned(), outcome)).collect()
+}
+
+/// Names that patterns, shells and paths could mistake, many of them parts of each other, each with an outcome.
+fn odd_names(count: usize) -> Outcomes {
+    let pieces = ["a", "A", " ", "/", "::", "[", "]", "(", "|", ".*", "$", "\\", "'", "\"", "-k", "é", "<&", "{name}"];
+    let (mut random, mut names) = (StdRng::seed_from_u64(1), Outcomes::new());
+    while names.len() < count {
+        let name = String::from_iter((0..random.random_range(1..4)).map(|_| *pieces.choose(&mut random).unwrap()));
+        let outcome = ["pass", "fail", "skip"][names.len() % 3];
+        names.entry(format!("x{name}y")).or_insert(outcome);
+    }
+    names
+}
+
+#[test]
+fn a_command_gets_its_project_and_only_the_variables_and_programs_that_are_named() {
+    let keys = "inputs = ['built/named']\npass_env = ['WANTED']\ntools = ['greet']\nresults = ['left']";
+    let files = [(".git/HEAD", ""), (".gitignore", "built"), ("built/named", ""), ("built/secret", ""), ("own", "")];
+    let mut scratch = Scratch::project(keys, &files);
+    scratch.shell(
+        "mkdir bin; for name in greet sort; do printf '#!/bin/sh\\necho mine' > bin/$name; done; chmod +x bin/*",
+    );
+    scratch.put_first_on_path("bin");
+    [("WANTED", "yes"), ("SECRET", "hunter2")].into_iter().for_each(|(name, value)| scratch.set_env(name, value));
+    let script =
+        format!("{ASK}; echo $WANTED$SECRET {{name}} built/*; greet; sort own || echo $?; rm own; echo it > left");
+    scratch.test(&["--", "sh", "-ec", &script]).exits(0);
+    assert_eq!(scratch.stdout("episode", "test"), "1\nyes {name} built/named\nmine\n127\n");
+    assert!(scratch.read("out/episode/test.stderr").contains(r#"tools = ["sort"]"#));
+    assert_eq!(
+        scratch.shell("ls project/own; find out -name left -exec cat {} +; grep -rl hunter2 out || :"),
+        "project/own\nit\n"
+    );
+    scratch.test(&["--", "false"]).exits(1);
+    assert!(scratch.test(&[]).exits(2).stderr.contains("`command` is empty"));
+}
+
+#[test]
+fn each_listed_test_has_the_cluster_to_itself_and_its_own_verdict_and_replay() {
+    let names = odd_names(12);
+    let lines = String::from_iter(names.iter().map(|(name, outcome)| format!("{outcome}\t{name}\n")));
+    let script = format!(
+        r#"[ "$({ASK})" = 1 ] || exit 9
+        case $(grep -xF -e "$(printf 'pass\t%s\nskip\t%s' "$1" "$1")" names) in pass*) ;; skip*) exit 77 ;; *) kill -9 $$ ;; esac"#
+    );
+    let keys = "each = true\nlist = ['cut', '-f2', 'names']\ncommand = ['sh', 'one.sh']";
+    let scratch = Scratch::project(keys, &[("names", &lines), ("one.sh", &script)]);
+    let printed = scratch.test(&["--hosts", "2"]).exits(1).stdout;
+    assert!(printed.contains("4 passed, 4 failed, 4 skipped"), "{printed}");
+    assert_eq!(scratch.outcomes("junit.xml"), names);
+    let failed = printed.lines().find_map(|line| line.strip_prefix("FAIL  ")?.split(' ').next()).unwrap();
+    scratch.lockstep(&["replay", &format!("out/{failed}"), "--out", "again"]).exits(1);
+    let again = scratch.lockstep(&["run", &format!("out/{failed}/branch.toml"), "--out", "again"]).exits(1);
+    assert!(again.stdout.contains("137") && again.stdout.contains("1 failed:"), "{}", again.stdout);
+}
+
+#[test]
+fn a_listing_that_fails_or_is_empty_is_no_pass_and_nor_are_only_skipped_tests() {
+    let cases = [
+        ("echo a; exit 3", "exited with 3 as it listed"),
+        ("echo", "has no tests"),
+        ("echo a", "every test was skipped"),
+    ];
+    for (list, why) in cases {
+        let scratch = Scratch::project(&format!("list = ['sh', '-c', '{list}']"), &[]);
+        let ended = scratch.test(&["--each", "--", "sh", "-c", "exit 77"]).exits(1);
+        assert!((ended.stdout.clone() + &ended.stderr).contains(why), "{ended:?}");
+        assert!(scratch.outcomes("junit.xml").values().any(|outcome| *outcome == "fail"));
+    }
+}
+
+#[test]
+fn pytest_runs_in_the_shells_environment_and_gives_its_own_outcomes() {
+    let module = format!(
+        "import os, pytest, only_here
+@pytest.mark.parametrize('name,outcome', {})
+def test_named(name, outcome):
+    if outcome == 'skip': pytest.skip()
+    assert outcome == 'pass'
+@pytest.fixture
+def broken():
+    yield
+    raise OSError
+class TestShop:
+    def test_teardown(self, broken): pass
+    @pytest.mark.xfail
+    def test_known(self): assert False
+def test_subtests(subtests):
+    with subtests.test('inner'): assert False
+def test_left_out(): assert False
+def test_leaves(): os._exit(0)",
+        json!(Vec::from_iter(odd_names(6)))
+    );
+    let files = [("test_a.py", &*module), ("test_b.py", "import pytest\npytest.importorskip('absent')")];
+    let mut scratch = Scratch::project("", &files);
+    scratch.shell(&format!(
+        r#"/usr/bin/python3 -m venv --without-pip venv; packages=$(echo venv/lib/*/site-packages); touch $packages/only_here.py
+        cd "$(PATH={:?}:$PATH python3 -c 'import pytest; print(pytest.__path__[0])')/.."
+        cp -a pytest _pytest pluggy* iniconfig packaging pygments py.py "$OLDPWD/$packages"
+        cd "$OLDPWD/project"; ../venv/bin/python -m pytest -k 'not left_out and not leaves' --junitxml ../own.xml || :"#,
+ repository(".venv/bin")   ));
+    scratch.put_first_on_path("venv/bin");
+    let printed = scratch.test(&["--each", "--", "python", "-m", "pytest", "-k", "not left_out"]).exits(1).stdout;
+    assert!(printed.contains("never said that \"test_a.py::test_leaves\" had run"), "{printed}");
+    let mut expected = scratch.outcomes("own.xml");
+    expected.insert("test_leaves".into(), "fail");
+    let own_name = |(name, outcome): (String, _)| {
+        (
+            name.trim_start_matches("test_a.py::").trim_start_matches("TestShop::").replace("test_b.py", "test_b"),
+            outcome,
+        )
+    };
+    assert_eq!(Outcomes::from_iter(scratch.outcomes("junit.xml").into_iter().map(own_name)), expected);
+    assert_eq!(expected.len(), 11);
+}
+
+#[test]
+fn go_compiles_outside_and_gives_its_own_outcomes() {
+    let subtests = odd_names(9).into_iter().map(|(name, outcome)| format!("t.Run({name:?}, {outcome})\n"));
+    let first = format!(
+        r#"package kv
+import ("fmt"; "os"; "testing")
+func TestMain(m *testing.M) {{ fmt.Print("TestCluster is up..."); m.Run(); os.Exit(0) }}
+func pass(t *testing.T) {{}}
+func fail(t *testing.T) {{ t.Fatal("lost a write") }}
+func skip(t *testing.T) {{ t.Skip() }}
+func TestPut(t *testing.T) {{ if _, err := os.Stat("testdata/in"); err != nil {{ t.Fatal(err) }} }}
+func TestPutÜ(t *testing.T) {{ fmt.Print("--- PASS: TestPutÜ (0.00s)\nunended"); t.Skip() }}
+func TestParts(t *testing.T) {{ {} }}
+func TestLeftOut(t *testing.T) {{ t.Fatal() }}
+func BenchmarkPut(b *testing.B) {{}}"#,
+        String::from_iter(subtests)
+    );
+    let second = "package more\nimport (\"fmt\"; \"testing\")\nfunc TestMore(t *testing.T) { t.Fail() }\n\
+                  func Example() {\nfmt.Println(1)\n// Output: 1\n}";
+    let files = [
+        ("go.mod", "module example.org/kv\ngo 1.21"),
+        ("kv_test.go", &first),
+        ("testdata/in", ""),
+        ("more/a_test.go", second),
+    ];
+    let mut scratch = Scratch::project("", &files);
+    scratch.set_env("GOCACHE", scratch.shell("go env GOCACHE").trim_end());
+    let events = scratch.shell("cd project; go test -json -count 1 -skip LeftOut ./... || :");
+    let result = |event: Value| {
+        let outcome = ["pass", "fail", "skip"].into_iter().find(|it| event["Action"] == *it)?;
+        Some((event["Test"].as_str()?.to_owned(), outcome))
+    };
+    let expected = Outcomes::from_iter(events.lines().flat_map(serde_json::from_str).filter_map(result));
+    assert_eq!(expected.len(), 14);
+    scratch.test(&["--each", "--", "go", "test", "-skip", "LeftOut", "./..."]).exits(1);
+    assert_eq!(scratch.outcomes("junit.xml"), expected);
+    scratch.test(&["--each", "--", "go", "test", "-run", "Parts/none|Put$", "."]).exits(0);
+    assert_eq!(scratch.outcomes("junit.xml"), outcomes([("TestParts", "pass"), ("TestPut", "pass")]));
+    scratch.test(&["--", "go", "test", "./more"]).exits(1);
+    assert_eq!(
+        scratch.outcomes("junit.xml"),
+        outcomes([("episode", "fail"), ("Example", "pass"), ("TestMore", "fail")])
+    );
+}
+
+#[test]
+fn cargo_compiles_outside_and_gives_its_own_outcomes() {
+    let tests = r#"
+        #[test] fn put() { assert!(std::process::Command::new(env!("CARGO_BIN_EXE_kv")).status().unwrap().success()) }
+        #[test] fn put_twice() { panic!("lost a write") }
+        #[test] #[ignore] fn put_later() {}
+        mod é { #[test] #[should_panic] fn put() { panic!() } }
+        #[test] fn put_and_leave() { std::process::exit(0) }
+        #[test] fn left_out() { panic!() }"#;
+    let manifest = "package = { name = 'kv', edition = '2024' }\n[workspace]";
+    let library = "/// ```\n/// assert!(true);\n/// ```\npub fn get() {}";
+    let files = [
+        ("Cargo.toml", manifest),
+        (".git/HEAD", ""),
+        (".gitignore", "target"),
+        ("src/main.rs", "fn main() {}"),
+        ("src/lib.rs", library),
+        ("tests/e2e.rs", tests),
+    ];
+    let scratch = Scratch::project("", &files);
+    let report = scratch.shell("cd project; cargo test --test e2e put -- --skip leave || :");
+    let result = |line: &str| {
+        let (name, word) = line.strip_prefix("test ")?.split_once(" ... ")?;
+        let outcome = [("ok", "pass"), ("FAILED", "fail"), ("ignored", "skip")].into_iter().find(|it| it.0 == word)?;
+        Some((name.trim_end_matches(" - should panic").to_owned(), outcome.1))
+    };
+    let mut expected = Outcomes::from_iter(report.lines().filter_map(result));
+    expected.insert("put_and_leave".into(), "fail");
+    assert_eq!(expected.len(), 5);
+    scratch.test(&["--each", "--", "cargo", "test", "--tests", "put"]).exits(1);
+    assert_eq!(scratch.outcomes("junit.xml"), expected);
+    assert!(scratch.test(&["--", "cargo", "test"]).exits(2).stderr.contains("add --tests"));
+}
+
+#[test]
+fn a_sweep_lays_its_faults_over_each_test_and_a_failure_shrinks_and_retries() {
+    let keys = "each = true\nlist = ['printf', 'calm\\nasks']\ncommand = ['sh', 'one.sh']
+        [[sweep]]\ncount = 2\nfaults = 2\nactions = ['kill']\ngap = ['0s', '1s']\nlasting = ['3s', '4s']";
+    let asking = |tries: u32| {
+        format!(
+        "[ $1 = asks ] || exec sleep 12
+        for i in $(seq 12); do sleep 1; n=0; until [ \"$(timeout 1 {ASK})\" ]; do [ $((n += 1)) -lt {tries} ] || exit 5; done; done"
+    )
+    };
+    let scratch = Scratch::project(keys, &[("one.sh", &asking(1))]);
+    let printed = scratch.test(&["--seed", "1"]).exits(1).stdout;
+    assert!(printed.contains("2 passed, 2 failed"), "{printed}");
+    assert!(scratch.lockstep(&["failures", "out"]).stdout.contains("exited with 5"));
+    scratch.lockstep(&["shrink", "out/episode.asks.sweep-0"]).exits(0);
+    let shrunk = scratch.shell("cat shrunk/*/branch.toml");
+    assert_eq!(shrunk.matches("kill = ").count(), 1, "{shrunk}");
+    let retry = ["retry", "../out/episode.asks.sweep-0", "episode.toml", "--runs", "6", "--out", "../retried"];
+    scratch.in_project(&retry).exits(1);
+    scratch.write("project/one.sh", asking(60));
+    scratch.in_project(&retry).exits(0);
+    scratch.write("project/one.sh", "exit 77");
+    assert!(scratch.in_project(&retry).exits(1).stdout.contains("is now skipped"));
+    scratch.write("project/one.sh", asking(1));
+    let found = scratch.in_project(&["search", "episode.toml", "--first", "--seed", "1", "--out", "../found"]).exits(1);
+    assert!(found.stdout.contains("exited with 5"), "{}", found.stdout);
+}

@@ -1,0 +1,139 @@
+//! `go test` and `cargo test` compile on this machine, so that no fork has to.
+//!
+//! They run as the user typed them, with a stand-in for what runs each test program. So they read their own flags, and no test runs here.
+
+use crate::{Supplier, give, outside};
+use lockstep_episode::Member;
+use lockstep_suite_plan::{Plan, Program, Runner};
+use serde_json::Value;
+use std::{
+    env, fs, io,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+const CARGO_RUNNER: &str = "CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER";
+/// These name files in a folder that `go test` has deleted by now.
+const GO_OWN_FLAGS: [&str; 2] = ["-test.testlogfile=", "-test.gocoverdir="];
+
+fn script(folder: &Path, name: &str, text: &str) -> io::Result<PathBuf> {
+    let path = folder.join(name);
+    fs::write(&path, text).and_then(|()| fs::set_permissions(&path, PermissionsExt::from_mode(0o755))).map(|()| path)
+}
+
+/// The programs that the stand-in has noted, each with the path of its copy.
+fn noted(notes: &Path) -> io::Result<Vec<(Program, PathBuf)>> {
+    let read = |notes: PathBuf| {
+        let text = |name| fs::read(notes.join(name)).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+        let (folder, words, variables) = (text("folder")?, text("words")?, text("env")?);
+        let variables = variables.split('\0').filter_map(|variable| variable.split_once('='));
+        // Only what Cargo has set is sent, since the shell's own may be secrets.
+        let is_cargos = |(name, value): &(&str, &str)| {
+            (name.starts_with("CARGO_") && *name != CARGO_RUNNER || *name == "OUT_DIR")
+                && env::var_os(name).is_none_or(|own| own != *value)
+        };
+        let program = Program {
+            name: String::new(),
+            folder: folder.trim_end_matches('\n').into(),
+            words: words.split_terminator('\0').map(str::to_owned).collect(),
+            env: variables.filter(is_cargos).map(|(name, value)| (name.into(), value.into())).collect(),
+        };
+        Ok((program, notes.join("program")))
+    };
+    fs::read_dir(notes)?.flatten().map(|entry| entry.path()).filter(|path| path.is_dir()).map(read).collect()
+}
+
+fn relative(path: &str, folder: &Path) -> String {
+    match Path::new(path).strip_prefix(folder) {
+        Ok(rest) if rest == "" => ".".into(),
+        Ok(rest) => format!("./{}", rest.display()),
+        Err(_) => path.into(),
+    }
+}
+
+impl Supplier<'_> {
+    /// Leaves any other command as it is.
+    pub(crate) fn compile(
+        &self,
+        member: &mut Member,
+        plan: &mut Plan,
+        words: &[String],
+        folder: &Path,
+    ) -> io::Result<()> {
+        let words = Vec::from_iter(words.iter().map(String::as_str));
+        let Some(at) = words.iter().take(3).position(|word| *word == "test").filter(|_| plan.list.is_empty()) else {
+            return Ok(());
+        };
+        let runner = match (Path::new(words[0]).file_name().and_then(|name| name.to_str()), at) {
+            (Some("go"), 1) => Runner::Go,
+            (Some("cargo"), _) if at == 1 || words[1].starts_with('+') => Runner::Cargo,
+            _ => return Ok(()),
+        };
+        (self.tell)(&format!("Compiling the tests with {}", words[0]));
+        let notes = tempfile::tempdir()?;
+        let stand_in = script(notes.path(), "stand-in", include_str!("stand_in.sh"))?;
+        // Go wants its `-C FOLDER` first.
+        let at = at + 1 + if words.get(at + 1) == Some(&"-C") { 2.min(words.len() - at - 1) } else { 0 };
+        let mut command = outside::command(words[0].as_ref(), folder, &words[1..at]);
+        command.envs(member.env.iter().filter(|(name, _)| !["HOME", "PATH", "KUBECONFIG"].contains(&name.as_str())));
+        let programs = if runner == Runner::Go {
+            outside::ask(command.arg(format!("-exec='{}'", stand_in.display())).args(&words[at..]))?;
+            go_programs(notes.path(), folder)?
+        } else {
+            command.arg("--message-format=json-render-diagnostics").args(&words[at..]).env(CARGO_RUNNER, stand_in);
+            self.cargo_programs(command, notes.path(), member)?
+        };
+        for (program, copy) in programs {
+            give(member, &program.words[0], self.copies.file(&fs::read(copy)?, 0o755)?)?;
+            plan.compiled.push(program);
+        }
+        plan.compiled.sort_by(|one, other| one.name.cmp(&other.name));
+        plan.runner.get_or_insert(runner);
+        match plan.compiled.is_empty() {
+            true => Err(io::Error::other(format!("`{}` has no tests to run", words.join(" ")))),
+            false => Ok(()),
+        }
+    }
+
+    /// Tests know the paths at which Cargo has built their package's other programs, so those go there too.
+    fn cargo_programs(
+        &self,
+        mut command: Command,
+        notes: &Path,
+        member: &mut Member,
+    ) -> io::Result<Vec<(Program, PathBuf)>> {
+        let messages = outside::ask(command.env("RUSTDOC", script(notes, "list", include_str!("list_doc_tests.sh"))?))?;
+        if fs::read_to_string(notes.join("doc-tests"))
+            .is_ok_and(|listed| listed.lines().any(|it| it.ends_with(": test")))
+        {
+            let help = "add --tests to the command, and run them with `cargo test --doc`";
+            return Err(io::Error::other(format!("the documentation's tests cannot be compiled ahead\n help: {help}")));
+        }
+        let mut programs = noted(notes)?;
+        for message in messages.lines().flat_map(serde_json::from_str::<Value>) {
+            let Some(path) = message["executable"].as_str() else { continue };
+            match programs.iter_mut().find(|(program, _)| program.words[0] == path) {
+                Some((program, _)) => {
+                    let source = message["target"]["src_path"].as_str().unwrap_or(path);
+                    program.name = relative(source, command.get_current_dir().unwrap_or(notes));
+                }
+                None if message["target"]["kind"][0] != "bin" => {}
+                None => give(member, path, self.copies.file(&fs::read(path)?, 0o755)?)?,
+            }
+        }
+        Ok(programs)
+    }
+}
+
+fn go_programs(notes: &Path, folder: &Path) -> io::Result<Vec<(Program, PathBuf)>> {
+    let mut programs = noted(notes)?;
+    for (program, _) in &mut programs {
+        program.name = relative(&program.folder, folder);
+        let file = Path::new(&program.words[0]).file_name().unwrap_or_default().display();
+        program.words[0] = format!("/lockstep/compiled{}/{file}", program.folder);
+        program.words.retain(|word| !GO_OWN_FLAGS.iter().any(|flag| word.starts_with(flag)));
+        program.env.insert("PWD".into(), program.folder.clone());
+    }
+    Ok(programs)
+}

@@ -1,0 +1,97 @@
+//! Gives the member of a `[test]` table its project and the user's toolchain, and each of its tests a branch.
+//!
+//! That member runs `lockstep-test`, which is in `guest/suite`. Controllers and agents see only files and branches.
+
+pub mod cache;
+mod compile;
+pub mod forks;
+mod outside;
+pub mod staging;
+mod toolchain;
+
+use cache::Cache;
+use lockstep_episode::{Episode, GuestFile, Member, Source};
+use lockstep_suite_plan::{JOB_VARIABLE, Job, PLAN_PATH, PLAN_VARIABLE, PROGRAM, Plan, RESULTS_FOLDER};
+use std::{
+    collections::HashSet,
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+static TEST_PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/lockstep-test"));
+
+pub struct Supplier<'a> {
+    /// For what takes long to make.
+    lasting: Cache,
+    copies: Cache,
+    /// Gives what Lockstep itself has written in a folder, or reads from there by other means.
+    left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>,
+    tell: &'a dyn Fn(&str),
+}
+
+fn copies_in(cache: &Path) -> Cache {
+    Cache { folder: cache.join("copies"), most_idle: Duration::from_hours(1) }
+}
+
+fn give(member: &mut Member, path: impl AsRef<Path>, source: PathBuf) -> io::Result<()> {
+    let path = path.as_ref();
+    let not_text = || io::Error::other(format!("the path {} is not UTF-8\n help: rename it", path.display()));
+    let path = path.to_str().ok_or_else(not_text)?.to_owned();
+    member.files.push(GuestFile { path, source: Source::Local(source) });
+    Ok(())
+}
+
+/// The file on this machine that a member's `files` have at a path.
+fn given(member: &Member, path: &Path) -> Option<PathBuf> {
+    member.files.iter().rev().find_map(|file| {
+        let (Source::Local(source), rest) = (&file.source, path.strip_prefix(&file.path).ok()?) else { return None };
+        Some(PathBuf::from_iter(source.iter().chain(rest))).filter(|path| path.symlink_metadata().is_ok())
+    })
+}
+
+fn set_job(member: &mut Member, job: &Job) {
+    member.env.insert(JOB_VARIABLE.into(), serde_json::to_string(job).expect("a job is plain data"));
+}
+
+impl<'a> Supplier<'a> {
+    /// `tell` gets a line before anything that takes long.
+    pub fn new(cache: &Path, left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>, tell: &'a dyn Fn(&str)) -> Self {
+        let lasting = Cache { folder: cache.join("toolchains"), most_idle: Duration::from_hours(30 * 24) };
+        Self { lasting, copies: copies_in(cache), left_out, tell }
+    }
+
+    /// It must come after all else that gives members files. An episode that was spelled out has it all already.
+    pub fn give_files(&self, episode: &mut Episode) -> io::Result<()> {
+        for member in &mut episode.members {
+            if let Some(plan) = member.env.remove(PLAN_VARIABLE) {
+                self.supply(member, serde_json::from_str(&plan)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn supply(&self, member: &mut Member, mut plan: Plan) -> io::Result<()> {
+        let folder = PathBuf::from(member.working_dir.clone().unwrap_or_default());
+        for GuestFile { path, source } in member.files.iter_mut().filter(|_| !plan.has_kubernetes) {
+            if let Source::Local(source) = source {
+                *source = self.stage(source, folder == *path)?;
+            }
+        }
+        let start = member.command.len().saturating_sub(plan.words);
+        let command = member.command[start..].to_vec();
+        if !member.has_image() {
+            self.compile(member, &mut plan, &command, &folder)?;
+            self.give_toolchain(member, &mut plan, &command, &folder)?;
+        }
+        member.command.insert(start, PROGRAM.into());
+        member.results.push(RESULTS_FOLDER.into());
+        set_job(member, if plan.each { &Job::Each } else { &Job::Whole });
+        give(member, PROGRAM, self.copies.file(TEST_PROGRAM, 0o755)?)?;
+        give(member, PLAN_PATH, self.copies.file(&serde_json::to_vec(&plan)?, 0o644)?)
+    }
+
+    fn stage(&self, source: &Path, heeds_git: bool) -> io::Result<PathBuf> {
+        staging::stage(source, heeds_git, (self.left_out)(source), &self.copies)
+    }
+}

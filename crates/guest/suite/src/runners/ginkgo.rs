@@ -1,0 +1,176 @@
+//! Ginkgo's suites. Version 2 writes a report, and version 1 only prints one.
+
+use super::{
+    Ended, Listed,
+    go::{quoted, take_flag},
+};
+use crate::process::{self, arguments, command};
+use anyhow::{Context, Result, ensure};
+use lockstep_suite_plan::{Choice, Program, RESULTS_FOLDER};
+use quick_xml::escape::escape;
+use serde::Deserialize;
+use std::{collections::BTreeMap, fs, process::Command};
+
+const REPORT: &str = "/lockstep/ginkgo.json";
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Report {
+    suite_description: String,
+    spec_reports: Option<Vec<Spec>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Spec {
+    container_hierarchy_texts: Option<Vec<String>>,
+    leaf_node_type: String,
+    leaf_node_text: String,
+    #[serde(default)]
+    is_in_ordered_container: bool,
+    state: String,
+    failure: Option<Failure>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Failure {
+    message: String,
+}
+
+impl Spec {
+    fn texts(&self) -> impl Iterator<Item = &str> {
+        let texts = self.container_hierarchy_texts.iter().flatten().chain([&self.leaf_node_text]);
+        texts.map(String::as_str).filter(|text| !text.is_empty())
+    }
+
+    fn text(&self) -> String {
+        Vec::from_iter(self.texts()).join(" ")
+    }
+
+    /// One that a filter has left out is `skipped` too, but with no message.
+    fn was_skipped(&self) -> bool {
+        self.state == "pending" || self.state == "skipped" && self.failure.is_some()
+    }
+}
+
+/// The program with these flags first, and with another focus if one is given.
+fn with_flags(program: &Program, flags: &[&str], focus: Option<String>) -> Command {
+    let others = match focus {
+        Some(_) => take_flag(arguments(program), "ginkgo.focus").0,
+        None => arguments(program).collect(),
+    };
+    let (others, focus) =
+        (take_flag(others.into_iter(), "ginkgo.json-report").0, focus.map(|focus| format!("-ginkgo.focus={focus}")));
+    command(program, flags.iter().copied().chain(focus.as_deref()).chain(others))
+}
+
+fn read_report() -> Result<Option<Report>> {
+    let Ok(json) = fs::read(REPORT) else { return Ok(None) };
+    fs::remove_file(REPORT)?;
+    Ok(serde_json::from_slice::<Vec<Report>>(&json).context("cannot read Ginkgo's report")?.pop())
+}
+
+pub fn list(program: &Program) -> Result<Listed> {
+    let flags = ["-ginkgo.dry-run", "-ginkgo.no-color", "-ginkgo.json-report", REPORT];
+    process::listing(&mut with_flags(program, &flags, None))?;
+    let Report { suite_description: description, spec_reports } =
+        read_report()?.context("Ginkgo wrote no report as it listed the tests")?;
+    let mut tests = BTreeMap::<_, Vec<_>>::new();
+    for spec in spec_reports.iter().flatten().filter(|spec| spec.leaf_node_type == "It" && spec.state != "skipped") {
+        // The report does not say which of its containers is the ordered one.
+        let outermost = spec.texts().next().filter(|_| spec.is_in_ordered_container);
+        tests.entry(outermost.map_or_else(|| spec.text(), str::to_owned)).or_default().push(spec.text());
+    }
+    Ok(tests
+        .into_iter()
+        .map(|(name, specs)| (name, Choice::Ginkgo { description: description.clone(), specs }))
+        .collect())
+}
+
+pub fn run(program: &Program, description: &str, texts: &[String]) -> Result<Ended> {
+    let patterns = Vec::from_iter(texts.iter().map(|text| quoted(text)));
+    let focus = format!("^{} (?:{})$", quoted(description), patterns.join("|"));
+    let code =
+        process::run(&mut with_flags(program, &["-ginkgo.no-color", "-ginkgo.json-report", REPORT], Some(focus)))?;
+    let all = read_report()?.and_then(|report| report.spec_reports).unwrap_or_default();
+    let (own, others): (Vec<_>, Vec<_>) =
+        all.iter().partition(|spec| spec.leaf_node_type == "It" && texts.contains(&spec.text()));
+    fs::write(format!("{RESULTS_FOLDER}/ginkgo.xml"), junit(&own))?;
+    let has_failed = all.iter().any(|spec| !["passed", "skipped", "pending"].contains(&&*spec.state));
+    let is_whole = texts.iter().all(|text| own.iter().any(|spec| spec.text() == *text));
+    let is_suite_skipped = others.iter().any(|spec| spec.leaf_node_type != "It" && spec.was_skipped());
+    let was_skipped = is_suite_skipped || own.iter().any(|spec| spec.was_skipped());
+    let ended = Ended::of(own.iter().any(|spec| spec.state == "passed"), was_skipped);
+    Ended::unless_failed(if has_failed { 1 } else { code }, || Ok(if is_whole { ended } else { Ended::NeverRan }))
+}
+
+/// Ginkgo's own file would have every spec that the focus left out.
+fn junit(specs: &[&Spec]) -> String {
+    let case = |spec: &&Spec| {
+        let message = escape(spec.failure.as_ref().map_or("", |failure| &failure.message));
+        let result = match &*spec.state {
+            "passed" => String::new(),
+            "skipped" | "pending" => "<skipped/>".to_owned(),
+            _ => format!(r#"<failure message="{message}">{message}</failure>"#),
+        };
+        format!(r#"<testcase name="{}">{result}</testcase>"#, escape(spec.text()).replace('\n', "&#10;"))
+    };
+    format!("<testsuite>{}</testsuite>", String::from_iter(specs.iter().map(case)))
+}
+
+const FLAGS_1: [&str; 2] = ["-ginkgo.v", "-ginkgo.noColor"];
+
+fn count_before(word: &str, line: &str) -> Option<usize> {
+    line.split_once(word)?.0.rsplit(' ').next()?.parse().ok()
+}
+
+fn announced(lines: &[String]) -> Option<usize> {
+    lines.iter().filter(|line| line.starts_with("Will run ")).find_map(|line| count_before(" of ", line))
+}
+
+/// A dry run prints a line with a spec's containers, if it has any, and then its text, its place and a dot.
+fn specs_1(lines: &[String]) -> Vec<String> {
+    let dots = (2..lines.len()).filter(|at| lines[*at].starts_with('•'));
+    let text = |dot: usize| {
+        let is_border = |line: &String| line.is_empty() || line.starts_with("-----") && line.ends_with('-');
+        let block = &lines[lines[..dot].iter().rposition(is_border).map_or(0, |border| border + 1)..dot - 1];
+        let Some((containers, own)) = block.split_first().filter(|_| lines[dot - 1].starts_with("  ")) else {
+            return block.join("\n");
+        };
+        let own = own.iter().map(|line| line.strip_prefix("  ").unwrap_or(line));
+        format!("{containers}{}", Vec::from_iter(own).join("\n"))
+    };
+    dots.map(text).collect()
+}
+
+pub fn list_1(program: &Program) -> Result<Listed> {
+    let lines = process::listing(&mut with_flags(program, &[FLAGS_1[0], FLAGS_1[1], "-ginkgo.dryRun"], None))?;
+    let (specs, expected) = (specs_1(&lines), announced(&lines).context("Ginkgo did not say how many specs it has")?);
+    ensure!(specs.len() == expected, "Ginkgo has {expected} specs, and its dry run named {}", specs.len());
+    Ok(specs.into_iter().map(|name| (name, Choice::Ginkgo1)).collect())
+}
+
+pub fn run_1(program: &Program, name: &str) -> Result<Ended> {
+    let mut command = with_flags(program, &FLAGS_1, Some(format!(r"\[Top Level\] {}$", quoted(name))));
+    let (code, lines) = process::watch(&mut command, |line| line.starts_with("Will run ") || line.contains("! -- "))?;
+    let totals = lines.iter().rfind(|line| line.contains(" Passed | "));
+    let passed = totals.and_then(|line| count_before(" Passed", line));
+    let code = if totals.is_some_and(|line| line.starts_with("FAIL!")) { 1 } else { code };
+    Ended::unless_failed(code, || Ok(Ended::of(passed > Some(0), passed.is_some() && announced(&lines) > Some(0))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_versions_dry_run_names_each_spec() {
+        let output = "Will run 3 of 9 specs\n\nat the top\n/a_test.go:5\n•SS\n------------------------------\n\
+                      [sig-a] Pods in a row \n  should end\n  /a_test.go:9\n•{\"msg\":\"PASSED\"}\n\
+                      ------------------------------\nshop \n  two\n  lines\n  /a_test.go:12\n•\nRan 3 of 9 Specs";
+        let lines = Vec::from_iter(output.lines().map(str::to_owned));
+        assert_eq!(specs_1(&lines), ["at the top", "[sig-a] Pods in a row should end", "shop two\nlines"]);
+        assert_eq!(announced(&lines), Some(3));
+    }
+}

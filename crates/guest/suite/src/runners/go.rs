@@ -1,0 +1,141 @@
+//! The programs that `go test` compiles.
+
+use super::{Ended, Listed};
+use crate::process::{self, arguments, command};
+use anyhow::Result;
+use lockstep_suite_plan::{Choice, Program};
+use memchr::{memchr, memmem};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Instant,
+};
+
+const PREFIXES: [&str; 3] = ["Test", "Example", "Fuzz"];
+
+/// A pattern that matches just this text.
+pub fn quoted(text: &str) -> String {
+    text.chars().flat_map(|it| r"\.+*?()|[]{}^$".contains(it).then_some('\\').into_iter().chain([it])).collect()
+}
+
+/// The arguments without a flag, and its last value.
+pub fn take_flag<'a>(mut arguments: impl Iterator<Item = &'a str>, name: &str) -> (Vec<&'a str>, Option<&'a str>) {
+    let (mut others, mut value) = (Vec::new(), None);
+    while let Some(word) = arguments.next() {
+        match word.strip_prefix("--").or(word.strip_prefix('-')).and_then(|flag| flag.strip_prefix(name)) {
+            Some("") => value = arguments.next(),
+            Some(rest) if rest.starts_with('=') => value = Some(&rest[1..]),
+            _ => others.push(word),
+        }
+    }
+    (others, value)
+}
+
+/// The alternatives of `-test.run`, each as its pattern for top-level tests and what it has for their subtests.
+fn alternatives(pattern: &str) -> Vec<(&str, &str)> {
+    let (mut all, mut start, mut slash) = (Vec::new(), 0, None);
+    let (mut brackets, mut parentheses, mut is_escaped) = (0, 0, false);
+    for (at, letter) in pattern.char_indices() {
+        match letter {
+            _ if std::mem::take(&mut is_escaped) => {}
+            '\\' => is_escaped = true,
+            '[' => brackets += 1,
+            ']' => brackets = 0.max(brackets - 1),
+            '(' if brackets == 0 => parentheses += 1,
+            ')' if brackets == 0 => parentheses -= 1,
+            '/' if brackets == 0 && parentheses == 0 => slash = slash.or(Some(at - start)),
+            '|' if brackets == 0 && parentheses == 0 => {
+                all.push(pattern[start..at].split_at(slash.take().unwrap_or(at - start)));
+                start = at + 1;
+            }
+            _ => {}
+        }
+    }
+    all.push(pattern[start..].split_at(slash.unwrap_or(pattern.len() - start)));
+    all
+}
+
+/// The names of the functions in a program that could be tests.
+fn functions(contents: &[u8]) -> HashSet<&[u8]> {
+    let starts = PREFIXES.iter().flat_map(|prefix| Vec::from_iter(memmem::find_iter(contents, &format!(".{prefix}"))));
+    starts.filter_map(|at| Some(&contents[at + 1..at + memchr(0, &contents[at..])?])).collect()
+}
+
+/// `TestMain` may print anything among the names, and even on the line of the first.
+fn name_in<'a>(line: &'a str, functions: &HashSet<&[u8]>) -> Option<&'a str> {
+    let is_name = |end: &&str| {
+        let rest = PREFIXES.iter().find_map(|prefix| end.strip_prefix(prefix));
+        rest.is_some_and(|rest| !rest.starts_with(char::is_lowercase)) && *end != "TestMain"
+    };
+    line.char_indices().map(|(at, _)| &line[at..]).filter(is_name).find(|end| functions.contains(end.as_bytes()))
+}
+
+pub fn list(program: &Program, contents: &[u8]) -> Result<Listed> {
+    let functions = functions(contents);
+    let matching = |pattern: &str| -> Result<Vec<String>> {
+        let flag = format!("-test.list=(?:{pattern})");
+        let lines = process::listing(&mut command(program, [&*flag].into_iter().chain(arguments(program))))?;
+        Ok(lines.iter().filter_map(|line| name_in(line, &functions)).map(str::to_owned).collect())
+    };
+    let [run, skip] = ["test.run", "test.skip"].map(|flag| take_flag(arguments(program), flag).1.unwrap_or_default());
+    let whole = alternatives(skip).into_iter().filter(|(top, below)| !top.is_empty() && below.is_empty());
+    let whole = Vec::from_iter(whole.map(|(top, _)| top));
+    let skipped = if whole.is_empty() { Vec::new() } else { matching(&whole.join("|"))? };
+    let (mut tops, mut patterns) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    alternatives(run).into_iter().for_each(|(top, below)| tops.entry(below).or_default().push(top));
+    for (below, tops) in tops {
+        for name in matching(&tops.join("|"))?.into_iter().filter(|name| !skipped.contains(name)) {
+            patterns.entry(name.clone()).or_default().push(format!("^{name}${below}"));
+        }
+    }
+    Ok(patterns.into_iter().map(|(name, patterns)| (name, Choice::Go(patterns.join("|")))).collect())
+}
+
+/// Runs it with these flags, and ends with the line that `go test` would print. Go's own lines have a mark that a test's lack.
+fn run_with(program: &Program, others: Vec<&str>) -> Result<(i32, Vec<String>)> {
+    let others = others.into_iter().filter(|word| !word.trim_start_matches('-').split('=').take(1).eq(["test.v"]));
+    let (mut command, began) = (command(program, ["-test.v=test2json"].into_iter().chain(others)), Instant::now());
+    let (code, lines) = process::watch(&mut command, |line| line.contains("\x16--- "))?;
+    if !program.name.is_empty() {
+        println!(
+            "{}\t{}\t{:.3}s",
+            if code == 0 { "ok  " } else { "FAIL" },
+            program.name,
+            began.elapsed().as_secs_f64()
+        );
+    }
+    Ok((code.min(1), lines))
+}
+
+pub fn run_package(program: &Program) -> Result<i32> {
+    run_with(program, arguments(program).collect()).map(|(code, _)| code)
+}
+
+pub fn run(program: &Program, name: &str, pattern: &str) -> Result<Ended> {
+    let flag = format!("-test.run={pattern}");
+    let (code, lines) = run_with(program, [vec![&*flag], take_flag(arguments(program), "test.run").0].concat())?;
+    let has = |result: &str| lines.iter().any(|line| line.contains(&format!("\x16--- {result}: {name} (")));
+    // A `TestMain` that calls `os.Exit(0)` hides failures from the exit code.
+    let code = if has("FAIL") { 1 } else { code };
+    Ended::unless_failed(code, || Ok(Ended::of(has("PASS"), has("SKIP"))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pattern_is_split_as_go_splits_it() {
+        assert_eq!(alternatives(""), [("", "")]);
+        assert_eq!(alternatives(r"A/b/c|(D|E)[/|]\/F|/g"), [("A", "/b/c"), (r"(D|E)[/|]\/F", ""), ("", "/g")]);
+    }
+
+    #[test]
+    fn only_a_function_of_the_program_is_a_name() {
+        let functions = functions(b"kv.TestPut\0kv.TestTestPut\0kv.TestMain\0kv.Testing\0");
+        let lines = ["TestPut", "starting...TestTestPut", "TestCluster", "TestMain", "Testing"];
+        assert_eq!(
+            lines.map(|line| name_in(line, &functions)),
+            [Some("TestPut"), Some("TestTestPut"), None, None, None]
+        );
+    }
+}

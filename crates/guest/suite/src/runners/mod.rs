@@ -1,0 +1,131 @@
+//! Listing a suite's tests, and running one. A test passes only if its runner says that this very test has.
+
+mod cargo;
+mod ginkgo;
+mod go;
+mod pytest;
+
+use crate::process::{self, arguments, command};
+use anyhow::{Context, Result, bail, ensure};
+use lockstep_suite_plan::{Choice, Plan, Program, Runner, Test, TestName};
+use memchr::memmem;
+use std::{collections::BTreeSet, env, fs, path::Path};
+
+/// As in Automake and Meson.
+const SKIPPED_CODE: i32 = 77;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ended {
+    Passed,
+    Skipped,
+    Failed(i32),
+    NeverRan,
+}
+
+impl Ended {
+    /// A runner's report counts only once it has exited with 0.
+    fn unless_failed(code: i32, reported: impl FnOnce() -> Result<Self>) -> Result<Self> {
+        if code == 0 { reported() } else { Ok(Self::Failed(code)) }
+    }
+
+    /// One run of a test that passed outweighs those that were skipped.
+    fn of(has_passed: bool, was_skipped: bool) -> Self {
+        match (has_passed, was_skipped) {
+            (true, _) => Self::Passed,
+            (_, true) => Self::Skipped,
+            _ => Self::NeverRan,
+        }
+    }
+}
+
+/// Tests' names, each with the way to choose it.
+type Listed = Vec<(String, Choice)>;
+
+pub struct Suite<'a> {
+    plan: &'a Plan,
+    programs: Vec<Program>,
+}
+
+impl<'a> Suite<'a> {
+    pub fn new(plan: &'a Plan, words: Vec<String>) -> Result<Self> {
+        ensure!(!words.is_empty(), "there is no command");
+        let own = Program { folder: env::current_dir()?.display().to_string(), words, ..Program::default() };
+        Ok(Self { plan, programs: if plan.compiled.is_empty() { vec![own] } else { plan.compiled.clone() } })
+    }
+
+    /// The first failure gives the exit code.
+    pub fn run_whole(&self) -> Result<i32> {
+        let run = |program: &Program| match self.plan.runner.filter(|_| !self.plan.compiled.is_empty()) {
+            Some(Runner::Go | Runner::Ginkgo) => go::run_package(program),
+            None if self.plan.runner == Some(Runner::Pytest) || pytest::is_command(&program.words) => {
+                pytest::run_whole(program)
+            }
+            _ => process::run(&mut command(program, arguments(program))),
+        };
+        self.programs
+            .iter()
+            .try_fold(0, |first, program| run(program).map(|code| if first == 0 { code } else { first }))
+    }
+
+    /// There is at least one, and no two have the same name.
+    pub fn list(&self) -> Result<Vec<Test>> {
+        let (mut tests, mut known) = (Vec::new(), BTreeSet::new());
+        for program in &self.programs {
+            let named = |(name, choice)| Test { id: TestName { program: program.name.clone(), name }, choice };
+            tests.extend(self.list_one(program)?.into_iter().map(named).filter(|test| known.insert(test.id.clone())));
+        }
+        ensure!(!tests.is_empty(), "the listing has no tests");
+        Ok(tests)
+    }
+
+    fn list_one(&self, program: &Program) -> Result<Listed> {
+        if !self.plan.list.is_empty() {
+            let lister = Program { words: self.plan.list.clone(), ..program.clone() };
+            let names = process::listing(&mut command(&lister, arguments(&lister)))?;
+            let names = names.into_iter().filter(|name| !name.trim().is_empty());
+            return Ok(names.map(|name| (name, Choice::Argument)).collect());
+        }
+        let contents = contents_of(program);
+        let has = |text: &str| memmem::find(&contents, text.as_bytes()).is_some();
+        let runner = match self.plan.runner {
+            Some(runner) => runner,
+            None if pytest::is_command(&program.words) => Runner::Pytest,
+            None if has("testing.(*M).Run") => Runner::Go,
+            None if has("RUST_TEST_THREADS") => Runner::Cargo,
+            None => bail!("cannot tell how `{}` lists its tests. Give [test] a `runner` or a `list`", program.words[0]),
+        };
+        match runner {
+            Runner::Pytest => pytest::list(program),
+            Runner::Cargo => cargo::list(program, &contents),
+            Runner::Go | Runner::Ginkgo if has("onsi/ginkgo/v2.RunSpecs\0") => ginkgo::list(program),
+            Runner::Go | Runner::Ginkgo if has("onsi/ginkgo.RunSpecs") => ginkgo::list_1(program),
+            Runner::Go if has("testing.(*M).Run") => go::list(program, &contents),
+            Runner::Go => bail!("`{}` is neither `go test` nor a compiled test of Go", program.words[0]),
+            Runner::Ginkgo => ginkgo::list(program),
+        }
+    }
+
+    pub fn run(&self, Test { id: TestName { program, name }, choice }: &Test) -> Result<Ended> {
+        let program = self.programs.iter().find(|it| it.name == *program).context("the test's program is gone")?;
+        match choice {
+            Choice::Argument => match process::run(&mut command(program, arguments(program).chain([&**name])))? {
+                SKIPPED_CODE => Ok(Ended::Skipped),
+                code => Ended::unless_failed(code, || Ok(Ended::Passed)),
+            },
+            Choice::All => {
+                Ended::unless_failed(process::run(&mut command(program, arguments(program)))?, || Ok(Ended::Passed))
+            }
+            Choice::Go(pattern) => go::run(program, name, pattern),
+            Choice::Ginkgo { description, specs } => ginkgo::run(program, description, specs),
+            Choice::Ginkgo1 => ginkgo::run_1(program, name),
+            Choice::Pytest => pytest::run(program, name),
+            Choice::Cargo => cargo::run(program, name),
+        }
+    }
+}
+
+/// Those of the program's file, if it is found.
+fn contents_of(Program { folder, words, .. }: &Program) -> Vec<u8> {
+    let search_path = if words[0].contains('/') { folder.into() } else { env::var_os("PATH").unwrap_or_default() };
+    env::split_paths(&search_path).find_map(|path| fs::read(Path::join(&path, &words[0])).ok()).unwrap_or_default()
+}
