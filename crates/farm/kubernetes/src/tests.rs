@@ -127,7 +127,9 @@ fn mistakes_in_the_table_are_refused_at_their_lines() {
         let error = load_with(&format!("[kubernetes]\n{keys}"), "").unwrap_err();
         assert!(error.message.contains(message) && error.line == Some(2), "{keys}: {error}");
     }
-    assert!(load_with(TEST, "").unwrap_err().message.contains("needs a [kubernetes] table"));
+    assert_eq!(load(TEST).member_names(), ["test"]);
+    let error = load_with("[kubernetes]\n[test]\ncommand = ['x']\nstart = '1s'", "").unwrap_err();
+    assert!(error.message.contains("the end of the install") && error.line == Some(4), "{error}");
 }
 
 #[test]
