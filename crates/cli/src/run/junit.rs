@@ -112,7 +112,7 @@ impl Cases {
             status.add_rerun(rerun);
         }
         let title = finished.title.as_str();
-        let (name, class) = finished.test.as_ref().map_or((title, COMMAND), |test| (&test.name, title));
+        let (name, class) = finished.test.as_ref().map_or((title, COMMAND), |test| (&test.id.name, title));
         let mut case = TestCase::new(name, status);
         case.set_classname(class).set_time(Duration::try_from_secs_f64(report.wall_seconds).unwrap_or_default());
         case.add_property(("cluster_seconds".to_owned(), report.cluster_seconds.to_string()));
@@ -132,10 +132,7 @@ impl Cases {
             let mut own = cases::read(folder.path(), member, has_failed && code != Some(&0))
                 .map_err(Failure::writing(folder.path()))?;
             // The episode's case stands for a test that has a fork of its own, and only its parts are left.
-            if let Some(test) = test {
-                let has_parts = own.len() > 1;
-                own.retain(|it| has_parts && test.name != it.name && !test.name.ends_with(&format!("::{}", it.name)));
-            }
+            own.retain(|case| test.as_ref().is_none_or(|test| test.has_part(&case.name)));
             for test in own {
                 let status = match test.status {
                     Status::Passed => TestCaseStatus::success(),

@@ -12,7 +12,7 @@ use lockstep_api::{Batch, Canceller, ClusterId, FailureGroup, Outcome, Report, w
 use lockstep_episode::Episode;
 use lockstep_record::{AssertionTable, KILLED_CODE};
 use lockstep_search::failure::Groups;
-use lockstep_suite::forks::{self, TestName};
+use lockstep_suite::forks::{self, Test};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Write},
@@ -44,8 +44,8 @@ pub struct Finished {
     #[serde(skip_serializing_if = "is_zero")]
     lost_members: usize,
     /// The one test of a suite that it ran.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub test: Option<TestName>,
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "name_of")]
+    pub test: Option<Test>,
     /// Its runner skipped that test, and nothing failed.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub skipped: bool,
@@ -69,6 +69,10 @@ fn is_zero(count: &usize) -> bool {
     *count == 0
 }
 
+fn name_of<S: serde::Serializer>(test: &Option<Test>, serializer: S) -> Result<S::Ok, S::Error> {
+    serde::Serialize::serialize(&test.as_ref().map(|test| &test.id), serializer)
+}
+
 fn path_of<S: serde::Serializer>(folder: &ResultFolder, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(&folder.path().display())
 }
@@ -89,7 +93,7 @@ impl Finished {
         let suspects = suspects.unique().take(SUSPECTS_SHOWN).cloned().collect();
         let has_duration = episode.is_some_and(|episode| episode.duration_ns.is_some());
         let skipped = report.outcome.is_clean() && report.assertions.iter().any(|it| it.message == forks::SKIPPED);
-        let test = forks::test_of(folder.path()).map(|test| test.id);
+        let test = forks::test_of(folder.path());
         Self { report, cluster, test, skipped, has_duration, folder, lost_members, page: None, title, suspects, alone }
     }
 

@@ -113,3 +113,15 @@ pub enum Choice {
     Pytest,
     Cargo,
 }
+
+impl Test {
+    /// Whether a case that its run has reported is a subtest or a spec of it, and not the test itself under some name.
+    pub fn has_part(&self, case: &str) -> bool {
+        match &self.choice {
+            _ if case == self.id.name => false,
+            Choice::Argument | Choice::All | Choice::Go(_) => true,
+            Choice::Ginkgo { specs, .. } => specs.iter().any(|spec| spec == case),
+            Choice::Ginkgo1 | Choice::Pytest | Choice::Cargo => false,
+        }
+    }
+}

@@ -48,6 +48,10 @@ impl Spec {
         Vec::from_iter(self.texts()).join(" ")
     }
 
+    fn is_among(&self, texts: &[String]) -> bool {
+        self.leaf_node_type == "It" && texts.contains(&self.text())
+    }
+
     /// One that a filter has left out is `skipped` too, but with no message.
     fn was_skipped(&self) -> bool {
         self.state == "pending" || self.state == "skipped" && self.failure.is_some()
@@ -94,15 +98,25 @@ pub fn run(program: &Program, description: &str, texts: &[String]) -> Result<End
     let code =
         process::run(&mut with_flags(program, &["-ginkgo.no-color", "-ginkgo.json-report", REPORT], Some(focus)))?;
     let all = read_report()?.and_then(|report| report.spec_reports).unwrap_or_default();
-    let (own, others): (Vec<_>, Vec<_>) =
-        all.iter().partition(|spec| spec.leaf_node_type == "It" && texts.contains(&spec.text()));
-    fs::write(format!("{RESULTS_FOLDER}/ginkgo.xml"), junit(&own))?;
-    let has_failed = all.iter().any(|spec| !["passed", "skipped", "pending"].contains(&&*spec.state));
-    let is_whole = texts.iter().all(|text| own.iter().any(|spec| spec.text() == *text));
-    let is_suite_skipped = others.iter().any(|spec| spec.leaf_node_type != "It" && spec.was_skipped());
-    let was_skipped = is_suite_skipped || own.iter().any(|spec| spec.was_skipped());
-    let ended = Ended::of(own.iter().any(|spec| spec.state == "passed"), was_skipped);
-    Ended::unless_failed(if has_failed { 1 } else { code }, || Ok(if is_whole { ended } else { Ended::NeverRan }))
+    fs::write(
+        format!("{RESULTS_FOLDER}/ginkgo.xml"),
+        junit(&Vec::from_iter(all.iter().filter(|it| it.is_among(texts)))),
+    )?;
+    Ended::unless_failed(code, || Ok(reported(&all, texts)))
+}
+
+fn reported(all: &[Spec], texts: &[String]) -> Ended {
+    let own = Vec::from_iter(all.iter().filter(|spec| spec.is_among(texts)));
+    let is_suite_skipped = all.iter().any(|spec| spec.leaf_node_type != "It" && spec.was_skipped());
+    let has_ended =
+        |text: &String| own.iter().any(|it| it.text() == *text && (it.state == "passed" || it.was_skipped()));
+    if all.iter().any(|spec| !["passed", "skipped", "pending"].contains(&&*spec.state)) {
+        Ended::Failed(1)
+    } else if is_suite_skipped || texts.iter().all(has_ended) {
+        Ended::of(own.iter().any(|spec| spec.state == "passed"), true)
+    } else {
+        Ended::NeverRan
+    }
 }
 
 /// Ginkgo's own file would have every spec that the focus left out.
@@ -129,12 +143,16 @@ fn announced(lines: &[String]) -> Option<usize> {
     lines.iter().filter(|line| line.starts_with("Will run ")).find_map(|line| count_before(" of ", line))
 }
 
+fn is_border(line: &str) -> bool {
+    line.is_empty() || line.starts_with("-----") && line.ends_with('-')
+}
+
 /// A dry run prints a line with a spec's containers, if it has any, and then its text, its place and a dot.
 fn specs_1(lines: &[String]) -> Vec<String> {
     let dots = (2..lines.len()).filter(|at| lines[*at].starts_with('•'));
     let text = |dot: usize| {
-        let is_border = |line: &String| line.is_empty() || line.starts_with("-----") && line.ends_with('-');
-        let block = &lines[lines[..dot].iter().rposition(is_border).map_or(0, |border| border + 1)..dot - 1];
+        let block =
+            &lines[lines[..dot].iter().rposition(|line| is_border(line)).map_or(0, |border| border + 1)..dot - 1];
         let Some((containers, own)) = block.split_first().filter(|_| lines[dot - 1].starts_with("  ")) else {
             return block.join("\n");
         };
@@ -144,20 +162,31 @@ fn specs_1(lines: &[String]) -> Vec<String> {
     dots.map(text).collect()
 }
 
+/// Each has a block in which its containers' texts and its own alternate with their places.
+fn pending_1(lines: &[String]) -> impl Iterator<Item = String> {
+    let text = |block: &[String]| {
+        let texts = block.iter().take_while(|line| !is_border(line)).step_by(2).enumerate();
+        Vec::from_iter(texts.map(|(depth, line)| line.get(2 * depth..).unwrap_or_default())).join(" ")
+    };
+    lines.split(|line| line == "P [PENDING]").skip(1).map(text)
+}
+
 pub fn list_1(program: &Program) -> Result<Listed> {
     let lines = process::listing(&mut with_flags(program, &[FLAGS_1[0], FLAGS_1[1], "-ginkgo.dryRun"], None))?;
     let (specs, expected) = (specs_1(&lines), announced(&lines).context("Ginkgo did not say how many specs it has")?);
     ensure!(specs.len() == expected, "Ginkgo has {expected} specs, and its dry run named {}", specs.len());
-    Ok(specs.into_iter().map(|name| (name, Choice::Ginkgo1)).collect())
+    Ok(specs.into_iter().chain(pending_1(&lines)).map(|name| (name, Choice::Ginkgo1)).collect())
 }
 
 pub fn run_1(program: &Program, name: &str) -> Result<Ended> {
     let mut command = with_flags(program, &FLAGS_1, Some(format!(r"\[Top Level\] {}$", quoted(name))));
     let (code, lines) = process::watch(&mut command, |line| line.starts_with("Will run ") || line.contains("! -- "))?;
     let totals = lines.iter().rfind(|line| line.contains(" Passed | "));
-    let passed = totals.and_then(|line| count_before(" Passed", line));
+    let [passed, pending] = [" Passed", " Pending"].map(|word| totals.and_then(|line| count_before(word, line)));
     let code = if totals.is_some_and(|line| line.starts_with("FAIL!")) { 1 } else { code };
-    Ended::unless_failed(code, || Ok(Ended::of(passed > Some(0), passed.is_some() && announced(&lines) > Some(0))))
+    Ended::unless_failed(code, || {
+        Ok(Ended::of(passed > Some(0), passed.is_some() && announced(&lines).max(pending) > Some(0)))
+    })
 }
 
 #[cfg(test)]
@@ -172,5 +201,33 @@ mod tests {
         let lines = Vec::from_iter(output.lines().map(str::to_owned));
         assert_eq!(specs_1(&lines), ["at the top", "[sig-a] Pods in a row should end", "shop two\nlines"]);
         assert_eq!(announced(&lines), Some(3));
+        let output = "P [PENDING]\nshop\n/a_test.go:4\n  sells\n  /a_test.go:9\n------------------------------\nSS";
+        assert_eq!(Vec::from_iter(pending_1(&Vec::from_iter(output.lines().map(str::to_owned)))), ["shop sells"]);
+    }
+
+    #[test]
+    fn specs_pass_only_if_the_report_says_how_each_has_ended() {
+        let spec = |kind: &str, text: &str, state: &str, message: Option<&str>| Spec {
+            container_hierarchy_texts: None,
+            leaf_node_type: kind.into(),
+            leaf_node_text: text.into(),
+            is_in_ordered_container: false,
+            state: state.into(),
+            failure: message.map(|message| Failure { message: message.into() }),
+        };
+        let mut all = vec![
+            spec("It", "passes", "passed", None),
+            spec("It", "skips", "skipped", Some("later")),
+            spec("It", "waits", "pending", None),
+            spec("It", "is left out", "skipped", None),
+        ];
+        let ended = |all: &[Spec], texts: &str| reported(all, &Vec::from_iter(texts.split(',').map(str::to_owned)));
+        let texts = ["passes,skips", "skips,waits", "passes,is left out", "is gone"];
+        assert_eq!(
+            texts.map(|texts| ended(&all, texts)),
+            [Ended::Passed, Ended::Skipped, Ended::NeverRan, Ended::NeverRan]
+        );
+        all.push(spec("AfterSuite", "", "panicked", Some("lost")));
+        assert_eq!(ended(&all, "passes"), Ended::Failed(1));
     }
 }
