@@ -249,7 +249,7 @@ fn cargo_compiles_outside_and_gives_its_own_outcomes() {
 
 #[test]
 fn a_sweep_lays_its_faults_over_each_test_and_a_failure_shrinks_and_retries() {
-    let keys = "each = true\nlist = ['printf', 'calm\\nasks']\ncommand = ['sh', 'one.sh']
+    let keys = "each = true\nlist = ['printf', 'asks\\ncalm']\ncommand = ['sh', 'one.sh']
         [[sweep]]\ncount = 2\nfaults = 2\nactions = ['kill']\ngap = ['0s', '1s']\nlasting = ['3s', '4s']";
     let asking = |tries: u32| {
         format!(

@@ -62,7 +62,8 @@ impl Supplier<'_> {
         folder: &Path,
     ) -> io::Result<()> {
         let words = Vec::from_iter(words.iter().map(String::as_str));
-        let Some(at) = words.iter().take(3).position(|word| *word == "test").filter(|_| plan.list.is_empty()) else {
+        let at = words.iter().take(3).position(|word| *word == "test");
+        let Some(at) = at.filter(|_| plan.list.is_empty() && !member.has_image()) else {
             return Ok(());
         };
         let runner = match (Path::new(words[0]).file_name().and_then(|name| name.to_str()), at) {

@@ -54,6 +54,14 @@ fn set_job(member: &mut Member, job: &Job) {
     member.env.insert(JOB_VARIABLE.into(), serde_json::to_string(job).expect("a job is plain data"));
 }
 
+/// Has a step of an install, whose machine has the test's variables, get its toolchain as the test does.
+pub fn run_as_test(machine: &mut Member, command: &[String], folder: &str) {
+    let tests = machine.env.get(PLAN_VARIABLE).and_then(|plan| serde_json::from_str::<Plan>(plan).ok());
+    let (tools, step) = (tests.unwrap_or_default().tools, Some((command.to_vec(), folder.to_owned())));
+    let plan = Plan { has_kubernetes: true, tools, step, ..Plan::default() };
+    machine.env.insert(PLAN_VARIABLE.into(), serde_json::to_string(&plan).expect("a plan is plain data"));
+}
+
 impl<'a> Supplier<'a> {
     /// `tell` gets a line before anything that takes long.
     pub fn new(cache: &Path, left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>, tell: &'a dyn Fn(&str)) -> Self {
@@ -63,7 +71,8 @@ impl<'a> Supplier<'a> {
 
     /// It must come after all else that gives members files. An episode that was spelled out has it all already.
     pub fn give_files(&self, episode: &mut Episode) -> io::Result<()> {
-        for member in &mut episode.members {
+        for (index, steps) in episode.machine_places() {
+            let member = episode.members[index].machine_mut(steps);
             if let Some(plan) = member.env.remove(PLAN_VARIABLE) {
                 self.supply(member, serde_json::from_str(&plan)?)?;
             }
@@ -72,6 +81,10 @@ impl<'a> Supplier<'a> {
     }
 
     fn supply(&self, member: &mut Member, mut plan: Plan) -> io::Result<()> {
+        give(member, PROGRAM, self.copies.file(TEST_PROGRAM, 0o755)?)?;
+        if let Some((command, folder)) = plan.step.take() {
+            return self.give_toolchain(member, &mut plan, &command, folder.as_ref());
+        }
         let folder = PathBuf::from(member.working_dir.clone().unwrap_or_default());
         for GuestFile { path, source } in member.files.iter_mut().filter(|_| !plan.has_kubernetes) {
             if let Source::Local(source) = source {
@@ -80,14 +93,11 @@ impl<'a> Supplier<'a> {
         }
         let start = member.command.len().saturating_sub(plan.words);
         let command = member.command[start..].to_vec();
-        if !member.has_image() {
-            self.compile(member, &mut plan, &command, &folder)?;
-            self.give_toolchain(member, &mut plan, &command, &folder)?;
-        }
+        self.compile(member, &mut plan, &command, &folder)?;
+        self.give_toolchain(member, &mut plan, &command, &folder)?;
         member.command.insert(start, PROGRAM.into());
         member.results.push(RESULTS_FOLDER.into());
         set_job(member, if plan.each { &Job::Each } else { &Job::Whole });
-        give(member, PROGRAM, self.copies.file(TEST_PROGRAM, 0o755)?)?;
         give(member, PLAN_PATH, self.copies.file(&serde_json::to_vec(&plan)?, 0o644)?)
     }
 

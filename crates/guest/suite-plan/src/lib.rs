@@ -31,6 +31,8 @@ pub struct Plan {
     pub words: usize,
     /// Kubernetes' members are supplied by another crate, which has copied the project's files by then.
     pub has_kubernetes: bool,
+    /// It is for a step of the install, which gets only a toolchain. That runs this command, in this folder.
+    pub step: Option<(Vec<String>, String)>,
     /// It starts once the cluster is ready, and says so.
     pub completes_setup: bool,
     pub each: bool,

@@ -18,7 +18,7 @@ use std::{
     os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 /// The programs that were sent one by one.
 const TOOLS_FOLDER: &str = "/lockstep/tools";
@@ -59,13 +59,23 @@ impl Supplier<'_> {
         words: &[String],
         folder: &Path,
     ) -> io::Result<()> {
-        let project = given(member, folder).into_iter().flat_map(WalkDir::new).flatten();
-        let has_python = project.into_iter().any(|entry| entry.path().extension() == Some("py".as_ref()));
+        if member.has_image() {
+            return Ok(());
+        }
+        let in_project = member.files.iter().filter(|file| Path::new(&file.path).starts_with(folder));
+        let project = in_project.filter_map(|file| given(member, file.path.as_ref())).flat_map(WalkDir::new).flatten();
+        let names = member.files.iter().map(|file| PathBuf::from(&file.path)).chain(project.map(DirEntry::into_path));
+        let has_python = names.into_iter().any(|path| path.extension() == Some("py".as_ref()));
         let mut usual = Vec::from_iter(plan.list.first().cloned());
         if plan.compiled.is_empty() {
             usual.extend(words.first().cloned());
             let marks = [("go.mod", "go"), ("go.work", "go"), ("Cargo.toml", "cargo")];
-            usual.extend(marks.iter().filter(|(file, _)| folder.join(file).exists()).map(|(_, tool)| (*tool).into()));
+            usual.extend(
+                marks
+                    .iter()
+                    .filter(|(file, _)| given(member, &folder.join(file)).is_some())
+                    .map(|(_, tool)| (*tool).into()),
+            );
         }
         usual.extend(["python3", "python"].into_iter().filter(|_| has_python).map(str::to_owned));
         let (named, known, real_folders) = (plan.tools.clone(), HashSet::new(), HashMap::new());
