@@ -94,6 +94,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 ## Verdicts, replays and searches
 
 - [When a failure ends the episode](verdict-rules.md)
+- [Collecting the evidence of a failure](evidence.md)
 - [When a killed verdict member fails its episode](killed-verdict-member.md)
 - [Where a history is checked](history-checker.md)
 - [Histories that prove nothing](histories-that-prove-nothing.md)

@@ -222,6 +222,16 @@ def test_a_broken_history_shows_its_operations(site: Site, page: Page) -> None:
     expect(page.locator("span.bad[title]")).to_have_text("read 2")
 
 
+def test_the_evidence_of_a_failure_is_shown_as_text(site: Site, page: Page) -> None:
+    (site.folder / "evidence.toml").write_text(
+        "[[member]]\nname = 'm'\nverdict = true\ncommand = ['false']\non_failure = ['echo', '<b>still here</b>']"
+    )
+    site.open(page, site.json("run", "evidence.toml")["page"])
+    expect(page.get_by_text("the `on_failure` of m printed")).to_be_visible()
+    expect(page.get_by_text("<b>still here</b>")).to_be_visible()
+    expect(page.get_by_role("link", name="evidence/m.stdout")).to_be_visible()
+
+
 def test_a_search_has_its_report(site: Site, page: Page) -> None:
     (site.folder / "s.toml").write_text(
         "member = [{ name = 'app', command = ['sh', '-c', 'mkdir /ran || { echo no restart; exit 1; }; sleep 1h'] },"

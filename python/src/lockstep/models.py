@@ -66,6 +66,14 @@ class Failure(BaseModel, frozen=True):
     place: str | None = None
 
 
+class Clue(BaseModel, frozen=True):
+    """Something that was amiss as a run failed, such as a pod that was crashing. It need not be the cause."""
+
+    kind: str
+    text: str
+    lines: list[str]
+
+
 class Report(BaseModel, frozen=True):
     """How an episode went, as in ``report.json``."""
 
@@ -75,6 +83,7 @@ class Report(BaseModel, frozen=True):
     culprit: str | None = None
     id: str | None = None
     failures: list[Failure] = []
+    clues: list[Clue] = []
     bad_input: bool = False
     attempts: int
     cluster_seconds: float

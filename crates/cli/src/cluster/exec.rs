@@ -7,10 +7,12 @@ use crate::{
     print::Printer,
 };
 use futures_util::{SinkExt, StreamExt, TryStreamExt};
+use lockstep_api::ClusterId;
 use lockstep_api::{
     ErrorKind,
     socket::{Frame, FrameSink, FrameStream, cut_notice},
 };
+use lockstep_client::Client;
 use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_util::io::ReaderStream;
 
@@ -28,25 +30,33 @@ pub struct Exec {
 
 impl Exec {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        Interrupt::catch()?.or(self.run_command(printer)).await
+        let client = self.target.client()?;
+        Interrupt::catch()?.or(run_in_member(&client, self.target.id, &self.member, &self.command, printer)).await
     }
+}
 
-    async fn run_command(&self, printer: Printer) -> Result<Exit> {
-        let channel = self.target.client()?.exec(self.target.id, &self.member, &self.command).await?;
-        if !printer.json {
-            let Ending { exit, cut } = relay(channel, io::stdin(), io::stdout(), io::stderr()).await?;
-            if let Some(notice) = cut {
-                write_now(&mut io::stderr(), (notice + "\n").as_bytes()).await?;
-            }
-            return Ok(exit);
+/// Passes on the command's input, output and exit code.
+pub async fn run_in_member(
+    client: &Client,
+    id: ClusterId,
+    member: &str,
+    command: &[String],
+    printer: Printer,
+) -> Result<Exit> {
+    let channel = client.exec(id, member, command).await?;
+    if !printer.json {
+        let Ending { exit, cut } = relay(channel, io::stdin(), io::stdout(), io::stderr()).await?;
+        if let Some(notice) = cut {
+            write_now(&mut io::stderr(), (notice + "\n").as_bytes()).await?;
         }
-        let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
-        let Ending { exit, cut } = relay(channel, io::stdin(), &mut stdout, &mut stderr).await?;
-        let [stdout, stderr] = [&stdout, &stderr].map(|bytes| String::from_utf8_lossy(bytes));
-        let ran = serde_json::json!({ "exit_code": exit.0, "stdout": stdout, "stderr": stderr, "cut": cut });
-        printer.value(&ran, String::new)?;
-        Ok(exit)
+        return Ok(exit);
     }
+    let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
+    let Ending { exit, cut } = relay(channel, io::stdin(), &mut stdout, &mut stderr).await?;
+    let [stdout, stderr] = [&stdout, &stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    let ran = serde_json::json!({ "exit_code": exit.0, "stdout": stdout, "stderr": stderr, "cut": cut });
+    printer.value(&ran, String::new)?;
+    Ok(exit)
 }
 
 pub struct Ending {

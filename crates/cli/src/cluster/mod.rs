@@ -11,6 +11,8 @@ mod landing;
 pub mod show;
 mod start;
 
+pub use exec::run_in_member;
+
 use crate::{
     connection::Connection,
     exit::{Exit, Result},

@@ -25,6 +25,9 @@ pub struct Logs {
     source: PathBuf,
     /// Only this member, with nothing before its lines
     member: Option<String>,
+    /// The logs that pods had as the episode failed: by labels, as in app=db, or by the start of a [NAMESPACE/]NAME
+    #[arg(long, value_name = "LABELS|NAME", conflicts_with_all = ["member", "follow", "since", "until"])]
+    pod: Option<lockstep_evidence::Selector>,
     /// Go on until the cluster ends
     #[arg(long, short)]
     follow: bool,
@@ -262,6 +265,9 @@ impl LineSink for Terminal {
 impl Logs {
     pub async fn run(self, printer: Printer) -> Result<()> {
         let results = Results::find_one(&self.source, &self.farm)?;
+        if let Some(selector) = &self.pod {
+            return super::pod_logs::print(&results, selector, self.timestamps, printer).await;
+        }
         let (_, record) = results.record().await?;
         let widest = record.members.iter().map(|member| member.name.len()).max().unwrap_or(0);
         let mut terminal = Terminal {

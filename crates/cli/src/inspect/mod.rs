@@ -6,6 +6,7 @@ mod logs;
 pub mod moments;
 mod perfetto;
 mod picture;
+mod pod_logs;
 
 pub use failures::table_of_failures;
 pub use picture::page_of_findings;

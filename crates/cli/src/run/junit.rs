@@ -63,11 +63,13 @@ pub fn write_error(path: &Path, why: &str) -> Result<(), Box<dyn Error>> {
     cases.write(path)
 }
 
-/// An episode's reason, and what its member said of each failure.
+/// An episode's reason, what its member said of each failure, and what its evidence shows.
 fn cause(report: &lockstep_api::Report) -> String {
     let said =
         report.failures.iter().map(FailureKind::words).filter(|words| !words.is_empty()).take(CAUSES_NAMED).join("; ");
-    report.reason.iter().chain([&said]).filter(|part| !part.is_empty()).join(": ")
+    let cause = report.reason.iter().chain([&said]).filter(|part| !part.is_empty()).join(": ");
+    let amiss = report.clues.iter().filter(|clue| clue.kind != lockstep_evidence::OUTPUT).take(CAUSES_NAMED);
+    [&cause].into_iter().chain(amiss.map(|clue| &clue.text)).join("; ")
 }
 
 /// By default it keeps nothing.

@@ -7,6 +7,7 @@ mod collect;
 mod destination;
 mod gaps;
 mod junit;
+mod kubectl;
 mod links;
 mod place;
 mod progress;
@@ -86,6 +87,10 @@ pub enum Command {
     ///
     /// It exits as the run did, or with 3 and the place where it differed. A process that crashes leaves a core file.
     Replay(replay::Replay),
+    /// Run kubectl on a run's Kubernetes cluster, as it was at any moment
+    ///
+    /// It replays the run to that time, and goes on in a copy that no verdict or planned fault can disturb.
+    Kubectl(kubectl::Kubectl),
     /// Measure episodes an hour, with start-up and clean-up on the clock
     Bench(bench::Bench),
 }
@@ -167,6 +172,7 @@ impl Command {
             Self::Collect { batch, no_wait, results, farm } => {
                 results.junit.around(async |cases| results.collect(&farm, &batch, !no_wait, printer, cases).await).await
             }
+            Self::Kubectl(kubectl) => kubectl.run(printer).await,
             Self::Replay(replay) => replay.run(printer).await,
             Self::Bench(bench) => bench.run(printer).await,
         }

@@ -89,7 +89,7 @@ impl Place {
 }
 
 /// Renews a lease for as long as the command lives. That has a runtime of its own, since a write to a full pipe stops the command's.
-fn keep_renewing(client: &Client, id: String) -> Result<Owner> {
+pub fn keep_renewing(client: &Client, id: String) -> Result<Owner> {
     let name = id.split_once('@').map_or(&*id, |(name, _team)| name).to_owned();
     let (client, runtime) = (client.apart()?, tokio::runtime::Builder::new_current_thread().enable_all().build()?);
     let renew = async move {

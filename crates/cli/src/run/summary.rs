@@ -10,6 +10,7 @@ use indicatif::HumanCount;
 use itertools::Itertools;
 use lockstep_api::{Batch, Canceller, ClusterId, FailureGroup, Outcome, Report, word};
 use lockstep_episode::Episode;
+use lockstep_last_words::wording::wording;
 use lockstep_record::{AssertionTable, KILLED_CODE};
 use lockstep_search::failure::Groups;
 use lockstep_suite::forks::{self, Test};
@@ -166,10 +167,16 @@ impl Finished {
             lines.extend(self.last_words(member, LAST_LINES / 3));
         }
         self.suspects.iter().for_each(|member| lines.extend(self.last_words(member, LAST_LINES)));
+        for clue in &self.report.clues {
+            lines.push(clue.text.clone());
+            lines.extend(clue.lines.iter().map(|line| format!("  | {line}")));
+        }
         let typed = |path: &Path| shell_word(&path.to_string_lossy());
         lines.extend(self.page.iter().map(|url| format!("its page: {url}")));
         let whose = if self.lost_members == 0 { "all members' output" } else { "the output that was not lost" };
         lines.push(format!("{whose}: lockstep logs {}", typed(self.folder.path())));
+        let evidence = Some(self.folder.path().join(lockstep_evidence::FOLDER)).filter(|folder| folder.exists());
+        lines.extend(evidence.map(|folder| format!("the evidence from a fork at its end: {}", typed(&folder))));
         lines.extend(self.folder.cores().iter().map(|path| format!("a crash's core: gdb PROGRAM {}", typed(path))));
         lines.push(match &self.report.not_replayable {
             Some(_) if self.report.differed => "compare it with the output of the recorded run".to_owned(),
@@ -218,6 +225,8 @@ pub struct Summary {
     /// Passes with a notice or a retry.
     remarkable: u64,
     groups: Groups,
+    /// What the evidence of each failure so far has shown, since those with one cause may differ in that.
+    kinds_of_clue: BTreeSet<BTreeSet<String>>,
     /// Of the episodes that have a `duration`, whose verdicts rest on little else.
     assertions: AssertionTable,
 }
@@ -240,6 +249,7 @@ impl Summary {
             flaky: 0,
             remarkable: 0,
             groups: Groups::default(),
+            kinds_of_clue: BTreeSet::new(),
             assertions: AssertionTable::default(),
         }
     }
@@ -271,8 +281,11 @@ impl Summary {
         let remarkable = passed && (noticed || retried);
         self.remarkable += u64::from(remarkable);
         let is_first = self.groups.add(&finished.title, Some(finished.cluster), &finished.report.failures, 1);
+        let kinds = BTreeSet::from_iter(finished.report.clues.iter().map(|clue| wording(&clue.text, false)));
+        let has_new_clues = !kinds.is_empty() && self.kinds_of_clue.insert(kinds);
         let is_detailed = if remarkable { self.remarkable } else { *count } <= DETAILED
-            || is_first && self.groups.fingerprints().len() <= CAUSES_DETAILED;
+            || is_first && self.groups.fingerprints().len() <= CAUSES_DETAILED
+            || has_new_clues && self.kinds_of_clue.len() <= CAUSES_DETAILED;
         if passed && !finished.skipped && is_large && !(remarkable && is_detailed) && !self.printer.json {
             return Ok(());
         }

@@ -20,6 +20,7 @@ mod crowds;
 mod damage;
 mod dates;
 mod disk;
+mod evidence;
 mod exact_pauses;
 mod examples;
 mod exec_output;

@@ -3,7 +3,7 @@
 use crate::{ClusterId, FailureKind};
 use itertools::Itertools;
 use lockstep_episode::units::format_date;
-use lockstep_record::{Assertion, Declined, EventKind, FaultSource, Histogram, MissingFile, Outcome, Record};
+use lockstep_record::{Assertion, Clue, Declined, EventKind, FaultSource, Histogram, MissingFile, Outcome, Record};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -23,6 +23,9 @@ pub struct Report {
     /// The causes by which it is grouped with others: each test that failed, or else what ended it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failures: Vec<FailureKind>,
+    /// What the evidence that was collected at its failure shows, such as the pods that were crashing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub clues: Vec<Clue>,
     /// It never started, since no host could use its image or had its program.
     pub bad_input: bool,
     /// How often it was started, the attempt that gave this report included.
@@ -208,6 +211,7 @@ impl Report {
             culprit: record.culprit.clone(),
             id: None,
             failures: Vec::new(),
+            clues: record.clues.clone(),
             bad_input: false,
             attempts: retries.len() as u32 + 1,
             cluster_seconds: seconds(record.clock_ns),

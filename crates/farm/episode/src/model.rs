@@ -221,6 +221,9 @@ pub struct Member {
     pub files: Vec<GuestFile>,
     /// Guest paths of files or folders to collect when the episode ends.
     pub results: Vec<String>,
+    /// Runs in a fork that is made as the episode fails or times out, and then thrown away. So it changes no run.
+    #[serde(default)]
+    pub on_failure: Vec<String>,
     /// How many CPUs it has.
     #[serde(default = "one_cpu")]
     pub cpus: u16,
@@ -351,6 +354,7 @@ impl Member {
             image_name: None,
             files: Vec::new(),
             results: Vec::new(),
+            on_failure: Vec::new(),
             cpus: one_cpu(),
             follow: Vec::new(),
             memory_bytes: limits::DEFAULT_MEMORY_BYTES,
@@ -445,6 +449,12 @@ impl Episode {
     /// Whether anything but the limit can end the episode.
     pub fn has_verdict(&self) -> bool {
         self.duration_ns.is_some() || self.members.iter().any(|member| member.verdict)
+    }
+
+    /// The same cluster, there to be looked at: no verdict or limit ends it.
+    pub fn without_end(mut self) -> Self {
+        self.members.iter_mut().for_each(|member| member.verdict = false);
+        Self { limit_ns: limits::MAX_DURATION_NS, real_limit_ns: None, duration_ns: None, ..self }
     }
 
     /// Reads a one-line fault such as `kill = "etcd3"`. A table's name gives an action for each of its members.

@@ -38,7 +38,8 @@ impl Past {
             return None;
         }
         let early = episode.members.iter().filter(|member| member.start_ns + 1 < own_ns);
-        let boots = early.map(|member| (member.start_ns + 1, Some(digest(member))));
+        let booted = |member: &Member| digest(&Member { on_failure: Vec::new(), ..member.clone() });
+        let boots = early.map(|member| (member.start_ns + 1, Some(booted(member))));
         let faults = faults.map(|fault| (fault.at_ns, Some(digest(fault))));
         let mut changes = Vec::from_iter(boots.chain(faults).chain([(own_ns, None)]));
         changes.sort_by_key(|(from_ns, _)| *from_ns);

@@ -211,6 +211,13 @@ impl Member {
             "the command and environment of `{name}` are over {MAX_COMMAND_BYTES} bytes",
             "pass the data in `files`"
         );
+        require!(
+            self.on_failure.iter().all(|word| !word.contains('\0'))
+                && self.on_failure.iter().map(|word| word.len() + 1).sum::<usize>() <= MAX_COMMAND_BYTES,
+            "on_failure",
+            "the `on_failure` of `{name}` holds a NUL character, or is over {MAX_COMMAND_BYTES} bytes",
+            "put it in a script, and add that to `files`"
+        );
         if let Some(user) = &self.user {
             let plain = |part: &str| (1..=255).contains(&part.len()) && !part.contains(|c: char| c <= ' ' || c == ':');
             require!(

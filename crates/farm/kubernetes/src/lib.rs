@@ -95,6 +95,9 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
 
 fn with_plan((mut member, plan): (Member, Plan)) -> Member {
     member.command.insert(0, PROGRAM.into());
+    if matches!(plan, Plan::Node(..)) {
+        member.on_failure = [PROGRAM, plan::evidence::FLAG, lockstep_evidence::GUEST_FOLDER].map(Into::into).into();
+    }
     member.env.insert(PLAN_VARIABLE.into(), serde_json::to_string(&plan).expect("a plan is plain data"));
     member.env.entry("KUBECONFIG".into()).or_insert(KUBECONFIG.into());
     member

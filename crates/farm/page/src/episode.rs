@@ -60,6 +60,7 @@ pub fn view(
                 @if let Some(seed) = report.seed { " Seed " (seed) "." }
             }
             (causes(&report))
+            (crate::evidence::clues(&report))
             @if let Some(why) = report.not_replayable.as_ref().filter(|_| !is_live) { p.notice { "It cannot be replayed: " (why) } }
             @for why in &report.retries { p.notice.unsure { "An earlier attempt was lost: " (why) } }
             @if !lost.is_empty() { p.notice.unsure { "The output of " (lost.join(", ")) " was lost with its host." } }

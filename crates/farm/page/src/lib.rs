@@ -7,6 +7,7 @@ pub mod batch;
 pub mod batches;
 pub mod episode;
 pub mod episodes;
+mod evidence;
 pub mod farm;
 mod frame;
 pub mod history;

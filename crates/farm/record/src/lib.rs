@@ -9,6 +9,7 @@
 //! | `<member>.strace` | its system calls, if traced |
 //! | `<member>.histories` | the [`history`] of each key that it had checked, if any |
 //! | `results/<member>/<path>` | the files that it names as results |
+//! | `evidence/` | what members' `on_failure` commands printed and left |
 //! | `capture-<part>.pcap` | the packets that the part's members sent, if captured, with each sender's index added to the original length |
 //! | `<member>.<pid>.core` | a process that crashed in a replay |
 //! | `recording/<part>` | its share of the [`recording`] |
@@ -42,8 +43,8 @@ pub use histogram::Histogram;
 pub use lockstep_last_words::{Complaint, without_farewells, wording};
 pub use lookups::{Lookup, Lookups, holds_modules, module_folder, module_of};
 pub use record::{
-    Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record,
-    Wakeups,
+    Clue, Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime,
+    Record, Wakeups,
 };
 pub use timeline::Timeline;
 pub use trail::{Difference, Trail};

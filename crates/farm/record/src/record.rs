@@ -139,6 +139,9 @@ pub struct Record {
     /// When a member first gave up an assertion or a history that could not be checked, and why. Its outcome may not show that.
     #[serde(default)]
     pub first_unchecked: Option<(u64, String)>,
+    /// What the evidence that was collected at its failure shows.
+    #[serde(default)]
+    pub clues: Vec<Clue>,
     pub timeline: Timeline,
     /// Why it cannot be replayed, if it cannot.
     #[serde(default)]
@@ -157,6 +160,18 @@ pub struct Record {
     #[serde(default)]
     #[cfg_attr(feature = "openapi", schema(ignore, value_type = Object))]
     pub lookups: crate::Lookups,
+}
+
+/// Something that was amiss as a cluster failed. It need not be the cause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Clue {
+    /// Such as `image`, `crash` or `memory`. What an `on_failure` command printed is `output`.
+    pub kind: String,
+    /// Such as `pod default/db-0 was killed for memory`.
+    pub text: String,
+    /// The last lines of what it names, or what was said of that.
+    pub lines: Vec<String>,
 }
 
 /// Where the real time went, summed over the cluster's hosts.
@@ -425,6 +440,7 @@ impl Record {
         }
         self.members.extend(other.members);
         self.events.extend(other.events);
+        self.clues.extend(other.clues);
         self.cut_ports.extend(other.cut_ports);
         other.assertions.into_iter().for_each(|assertion| assertion.add_to(&mut self.assertions));
         self.timeline.merge(other.timeline);

@@ -3,6 +3,8 @@
 //! A result holds the program together with its plans, so these types are no stored format. A node's image outlives both,
 //! and [`SYSTEM_LAYER`] has the version of its layout.
 
+pub mod evidence;
+
 use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;

@@ -5,6 +5,7 @@
 mod api;
 mod balancer;
 mod credentials;
+mod evidence;
 mod hit_pods;
 mod node;
 mod programs;
@@ -13,7 +14,7 @@ mod routes;
 mod test;
 
 use anyhow::{Context, Result};
-use lockstep_node_plan::{HIT_PODS, PLAN_VARIABLE, Plan, UPGRADE};
+use lockstep_node_plan::{HIT_PODS, PLAN_VARIABLE, Plan, UPGRADE, evidence::FLAG};
 use std::{
     env,
     path::{Path, PathBuf},
@@ -42,6 +43,9 @@ async fn run() -> Result<i32> {
     }
     let plan = env::var(PLAN_VARIABLE).context("only a member that a [kubernetes] table has made can run this")?;
     match serde_json::from_str(&plan)? {
+        Plan::Node(cluster, node) if env::args().nth(1).is_some_and(|flag| flag == FLAG) => {
+            evidence::collect(&cluster, &node, env::args().nth(2).context("name a folder")?.as_ref()).await?
+        }
         Plan::Node(cluster, node) => node::run(&cluster, &node).await?,
         Plan::Balancer(cluster) => balancer::run(&cluster)?,
         Plan::Registry(names) => registry::run(&names).await?,

@@ -30,6 +30,7 @@ pub struct Host(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub sandbox: Sandbox,
+    pub scratch: PathBuf,
     pub file_trees: FileTrees,
     pub image_surveys: ImageSurveys,
     pub digests: Digests,
@@ -56,7 +57,8 @@ impl Host {
         // A host on which every attempt would fail must not join a farm.
         sandbox.sandbox_group()?;
         Ok(Self(Arc::new(Shared {
-            file_trees: FileTrees::new(config.scratch),
+            file_trees: FileTrees::new(config.scratch.clone()),
+            scratch: config.scratch,
             image_surveys: ImageSurveys::default(),
             digests: Digests::new(sandbox.clone())?,
             sandbox,

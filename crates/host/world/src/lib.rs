@@ -13,6 +13,7 @@ mod faults;
 pub mod footprint;
 mod history;
 mod inbox;
+mod inquiry;
 mod ledger;
 mod life;
 mod lineage;

@@ -1,6 +1,6 @@
 //! Follows a search, and turns each of its findings into a folder of results.
 
-use super::{earlier, progress, symbols};
+use super::{earlier, evidence, progress, symbols};
 use crate::{
     exit::{Exit, Failure, Result},
     folder::{BRANCH, ResultFolder},
@@ -50,6 +50,8 @@ struct Kept {
     notes: [String; 2],
     /// A run with no verdict may have been lost with its host.
     report: Result<Report, String>,
+    /// The one that has collected its evidence.
+    replay: Option<lockstep_api::Verdict>,
 }
 
 /// What the names of a search's folders begin with, for failures and for branches with no verdict.
@@ -91,7 +93,7 @@ impl Findings<'_> {
             if interrupted && self.cancels {
                 self.client.cancel(self.id).await?;
             }
-            self.save(printer, cases).await
+            self.save(printer, cases, !interrupted).await
         };
         let saved = interrupt.or(save).await;
         match (waited, saved) {
@@ -110,10 +112,13 @@ impl Findings<'_> {
     }
 
     /// Saves what was found. The inner result is what the search comes to.
-    async fn save(&self, printer: Printer, cases: &mut Cases) -> Result<Result<Exit>> {
+    async fn save(&self, printer: Printer, cases: &mut Cases, has_time: bool) -> Result<Result<Exit>> {
         let (state, status) = (self.client.batch(self.id).await?.state, self.client.search(self.id).await?);
         let (out, is_search) = (&self.destination.out, matches!(status.goal, Goal::All | Goal::First));
-        let (runs, files) = (self.kept_runs(&status).await?, FILES);
+        let (mut runs, files) = (self.kept_runs(&status).await?, FILES);
+        if has_time {
+            self.replay_for_evidence(&mut runs, printer).await?;
+        }
         let is_earlier =
             |name: &str, folder: &ResultFolder| match runs.iter().find(|run| folder_name(&run.name) == name) {
                 Some(run) => !run.report.as_ref().is_ok_and(|report| is_saved(folder, report)),
@@ -204,6 +209,7 @@ impl Findings<'_> {
             plan: finding.plan.clone(),
             notes: [harmless(&finding.failure.words()).into_owned(), summary::note(finding, status)],
             report: Err(String::new()),
+            replay: None,
         });
         let others = (1..).zip(&status.no_verdict).map(|(nth, kind)| Kept {
             name: format!("{undecided}{nth}"),
@@ -213,6 +219,7 @@ impl Findings<'_> {
             plan: None,
             notes: [String::new(), summary::note_of_no_verdict(kind)],
             report: Err(String::new()),
+            replay: None,
         });
         let mut runs = Vec::from_iter(failures.chain(others));
         for Kept { name, cluster, report, .. } in &mut runs {
@@ -223,6 +230,27 @@ impl Findings<'_> {
             *report = found.map(|report| Report { name: name.clone(), ..report });
         }
         Ok(runs)
+    }
+
+    /// Replays the failures that have no folder yet, all at once. One that cannot be replayed goes without evidence.
+    async fn replay_for_evidence(&self, runs: &mut [Kept], printer: Printer) -> Result<()> {
+        let mut wanted = Vec::new();
+        for run in runs.iter_mut().filter(|run| run.is_failure) {
+            let Ok(report) = &run.report else { continue };
+            if !self.destination.earlier(&run.name)?.any(|folder| is_saved(&folder, report)) {
+                wanted.push(run);
+            }
+        }
+        if wanted.is_empty() || !evidence::is_collected(self.client, self.id).await {
+            return Ok(());
+        }
+        printer.waiting("replaying each failure to collect its evidence");
+        let replay = async |run: &mut Kept| match evidence::replay(self.client, run.cluster, &run.name).await {
+            Ok(verdict) => run.replay = Some(verdict),
+            Err(why) => printer.notice(format_args!("{} has no evidence: {}", run.name, why.message)),
+        };
+        futures_util::future::join_all(wanted.into_iter().map(replay)).await;
+        Ok(())
     }
 
     /// Also says what the farm has lost of the run. The inner error says that it has too little for a folder.
@@ -237,11 +265,12 @@ impl Findings<'_> {
         let (folder, lack) = match saved {
             // The user may have edited its files since.
             Some(folder) => {
+                report.clues = folder.report().map(|saved| saved.clues).unwrap_or_default();
                 lost_members = folder.record().map_or(0, |(_, record)| inspect::lost_members(&report, &record).count());
                 folder.mark_as_finding(&run.finding).map(|()| (folder, None))?
             }
             None => {
-                let fetched = match saver.fetch(*cluster, &mut report).await? {
+                let mut fetched = match saver.fetch(*cluster, &mut report).await? {
                     Ok(fetched) => fetched,
                     Err(error) => return Ok(Err(error.message)),
                 };
@@ -252,6 +281,11 @@ impl Findings<'_> {
                         let episode = episode?.named(name).with_draws(members.iter().map(|it| &it.draw_keys[..]));
                         fetched.draft.folder.write_episode(&episode)?;
                     }
+                }
+                if let Some(replay) = &run.replay
+                    && let Err(why) = evidence::add(self.client, replay, &mut fetched, &mut report).await
+                {
+                    report.host_notices.push(format!("the evidence of the failure is lacking: {}", why.message));
                 }
                 if run.is_failure {
                     fetched.draft.folder.write_plan(run.plan.clone())?;

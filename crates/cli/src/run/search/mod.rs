@@ -1,6 +1,7 @@
 //! `lockstep search`, `shrink` and `retry`. The farm does the work, and these commands start it and fetch its findings.
 
 mod earlier;
+mod evidence;
 mod findings;
 mod progress;
 mod symbols;

@@ -139,7 +139,7 @@ fn form(key: &str) -> Option<String> {
         "cpus" => ("2", ", a whole number from 1 to 64"),
         "port" => ("2379", ", one number from 1 to 65535"),
         "ports" => ("[2379, 2380]", ""),
-        "command" => (r#"["sh", "-c", "a | b"]"#, ", in brackets, with each word in quotes"),
+        "command" | "on_failure" => (r#"["sh", "-c", "a | b"]"#, ", in brackets, with each word in quotes"),
         "results" | "follow" | "paths" => (r#"["/var/log/app.log"]"#, ""),
         "actions" => (r#"["kill", "partition"]"#, ""),
         "members" | "processes" | "mute" => (r#"["a", "b"]"#, ""),

@@ -53,6 +53,7 @@ pub fn expand<'a>(
             for (nth, table) in table.step.iter().map(|step| &step.machine).chain([&**table]).enumerate() {
                 let machine = member.machine_mut(nth);
                 machine.command = table.command.iter().map(|word| vars.fill(word)).collect::<Result<_, _>>()?;
+                machine.on_failure = table.on_failure.iter().map(|word| vars.fill(word)).collect::<Result<_, _>>()?;
                 let fill = |(key, value): (&String, &String)| Ok((key.clone(), vars.fill(value)?));
                 machine.env = table.env.iter().map(fill).collect::<Result<_, Invalid>>()?;
             }
@@ -118,6 +119,7 @@ pub fn shared_settings(
         service: table.service.clone(),
         files: files.collect::<Result<_, Problem>>()?,
         results: table.results.iter().map(tidy).collect(),
+        on_failure: Vec::new(),
         cpus: table.cpus.unwrap_or(1),
         follow: table.follow.clone(),
         memory_bytes: table.memory.map_or(limits::DEFAULT_MEMORY_BYTES, |size| size.0),

@@ -161,6 +161,9 @@ pub struct MemberTable {
     /// Guest paths of files or folders to collect when the episode ends.
     #[serde(default)]
     pub results: Vec<String>,
+    /// A command to run in a fork as the episode fails or times out. Its output and the files that it leaves in /dev/shm/evidence are kept.
+    #[serde(default)]
+    pub on_failure: Vec<String>,
     /// How many CPUs it has. Default: 1.
     #[schemars(range(min = 1, max = 64))]
     pub cpus: Option<u16>,
@@ -216,6 +219,7 @@ pub struct ServiceTable {
     pub memory: Option<Size>,
     pub disk: Option<Size>,
     pub results: Vec<String>,
+    pub on_failure: Vec<String>,
     pub follow: Vec<String>,
     /// The paths of its mounts of shared volumes that its faults need not act on, such as logs and configuration.
     pub spared: Vec<String>,

@@ -55,6 +55,8 @@ pub struct TestTable {
     /// Files or folders to collect when the episode ends. They may be relative to its folder.
     #[serde(default)]
     results: Vec<String>,
+    #[serde(default)]
+    on_failure: Vec<String>,
     cpus: Option<u16>,
     memory: Option<Size>,
     disk: Option<Size>,
@@ -191,6 +193,7 @@ impl Reading<'_> {
         Ok(Member {
             env: env.chain(passed.chain([plan]).map(Ok)).collect::<Result<_, _>>().within(table)?,
             command,
+            on_failure: self.words(&table.on_failure).within(table)?,
             ..members::shared_settings(&member, None, self.vars, self.sources, self.measured)?
         })
     }

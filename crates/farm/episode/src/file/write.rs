@@ -87,6 +87,8 @@ impl Keys {
         }
         self.set_if(!files.is_empty(), "files", files);
         self.set_if(!member.results.is_empty(), "results", member.results.clone());
+        let on_failure = Vec::from_iter(member.on_failure.iter().map(|word| escape(word)));
+        self.set_if(!on_failure.is_empty(), "on_failure", on_failure);
         self.set_if(member.cpus != default.cpus, "cpus", i64::from(member.cpus));
         self.set_if(!member.follow.is_empty(), "follow", member.follow.clone());
         self.set_if(member.memory_bytes != default.memory_bytes, "memory", format_size(member.memory_bytes));

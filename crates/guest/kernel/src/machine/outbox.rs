@@ -128,13 +128,22 @@ pub fn notice(text: &str) {
 
 /// Counts a call or an option that the kernel lacks, and returns the error to give for it.
 pub fn unsupported(call: &str, error: Errno) -> Errno {
-    send(&FromGuest::Unsupported { call: clipped(call), process: &running_name() });
+    if !is_expected(call) {
+        send(&FromGuest::Unsupported { call: clipped(call), process: &running_name() });
+    }
     error
 }
 
 /// Says that the running process looked for a file of `/proc` or `/sys` in vain.
 pub fn missing_file(path: &str) {
-    send(&FromGuest::MissingFile { at_ns: clock::now(), path: clipped(path), process: &running_name() });
+    if !is_expected(path) {
+        send(&FromGuest::MissingFile { at_ns: clock::now(), path: clipped(path), process: &running_name() });
+    }
+}
+
+fn is_expected(gap: &str) -> bool {
+    let program = crate::process::try_current().and_then(|thread| thread.process.program());
+    program.is_some_and(|program| program.expected_gaps.has(gap))
 }
 
 fn running_name() -> String {

@@ -68,7 +68,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     let load = |space: &AddressSpace| {
         loader::load(space, &executable, linker.as_ref(), &invocation, &credentials, stack_limits)
     };
-    let (space, (program, context)) = match thread.space().filter(|space| Rc::strong_count(space) == SOLE_USER) {
+    let (space, (mut program, context)) = match thread.space().filter(|space| Rc::strong_count(space) == SOLE_USER) {
         // Reusing it saves a host fork. As on Linux, a failure past this point kills.
         Some(space) => {
             thread.leave_space();
@@ -93,6 +93,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     thread.keyrings.replace_with(|own| own.inherited(false));
     thread.signals.reset_for_exec();
     process.signals.reset_for_exec();
+    program.expected_gaps = super::gaps::ExpectedGaps::after_exec(thread, &invocation.env);
     process.program.replace(Some(Rc::new(program)));
     process.exit_signal.set(SIGCHLD);
     process.has_own_stack.set(false);

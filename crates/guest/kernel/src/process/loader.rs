@@ -34,6 +34,7 @@ pub struct Program {
     pub stack_pointer: usize,
     /// It has a dynamic linker, or glibc, whose `dlopen` works in a static program too.
     pub can_load_libraries: bool,
+    pub expected_gaps: super::gaps::ExpectedGaps,
 }
 
 pub(super) struct Invocation {
@@ -182,6 +183,7 @@ pub(super) fn load(
             auxv: auxv.to_vec(),
             stack_pointer: stack.pointer,
             can_load_libraries: executable.can_load_libraries(),
+            expected_gaps: Default::default(),
         },
         context,
     ))

@@ -9,6 +9,7 @@ mod core_dump;
 mod credentials;
 mod exec;
 mod exit;
+mod gaps;
 mod groups;
 mod halt;
 mod ids;

@@ -1,6 +1,6 @@
 //! The cluster's own images. They share one layer, which the node's image has unpacked, so no node hashes or copies it.
 
-use super::{daemons::MIRRORS, joining::INIT_CONFIG, releases};
+use super::{daemons::MIRRORS, gaps, joining::INIT_CONFIG, releases};
 use crate::{
     programs::{self, ask, command},
     registry::{descriptor, digest, manifest},
@@ -124,11 +124,12 @@ fn archive(names: &[&str], layers: &[&str]) -> Result<Vec<u8>> {
             // kubeadm gives the others their whole commands.
             _ => (json!(null), json!(null)),
         };
-        let path = "PATH=/usr/local/bin:/usr/sbin:/usr/bin";
+        let mut env = vec!["PATH=/usr/local/bin:/usr/sbin:/usr/bin".to_owned()];
+        env.extend((name != SHELL_IMAGE).then(|| format!("{}={}", gaps::VARIABLE, gaps::list())));
         let config = json!({
             "architecture": "amd64",
             "os": "linux",
-            "config": { "Env": [path], "Entrypoint": entrypoint, "Cmd": arguments, "Labels": { "name": name } },
+            "config": { "Env": env, "Entrypoint": entrypoint, "Cmd": arguments, "Labels": { "name": name } },
             "rootfs": { "type": "layers", "diff_ids": layers },
         });
         let config = add("config.v1+json", config.to_string());

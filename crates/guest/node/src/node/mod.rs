@@ -2,6 +2,7 @@
 
 mod balancers;
 mod daemons;
+mod gaps;
 mod images;
 mod joining;
 mod logind;
@@ -33,6 +34,7 @@ const RUN: &str = "/run/lockstep-node";
 
 /// Ends when the machine is to go off, and its pods have stopped.
 pub async fn run(cluster: &Cluster, node: &Node) -> Result<()> {
+    gaps::declare()?;
     fs::metadata(SYSTEM_LAYER)
         .context("this is no node's image that this Lockstep knows: run `lockstep node-image`")?;
     let mut asked_to_stop = signal(SignalKind::terminate())?;

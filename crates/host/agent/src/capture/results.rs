@@ -17,6 +17,7 @@ pub struct Results {
     open: Option<(File, PathBuf, usize)>,
     files: usize,
     bytes: usize,
+    most_bytes: usize,
     /// Of the files' paths and contents.
     hasher: blake3::Hasher,
 }
@@ -33,7 +34,11 @@ impl Results {
     }
 
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, open: None, files: 0, bytes: 0, hasher: blake3::Hasher::new() }
+        Self::of_at_most(folder, MAX_BYTES)
+    }
+
+    pub fn of_at_most(folder: PathBuf, most_bytes: usize) -> Self {
+        Self { folder, open: None, files: 0, bytes: 0, most_bytes, hasher: blake3::Hasher::new() }
     }
 
     pub fn digest(&self) -> [u8; 16] {
@@ -64,8 +69,8 @@ impl Results {
         let (file, _, length) = self.open.as_mut().ok_or_else(|| refusal("the guest named no file"))?;
         *length += bytes.len();
         self.bytes += bytes.len();
-        if self.bytes > MAX_BYTES {
-            return Err(refusal(format!("a member's results may take {} MiB", MAX_BYTES >> 20)));
+        if self.bytes > self.most_bytes {
+            return Err(refusal(format!("the files may take {} MiB", self.most_bytes >> 20)));
         }
         self.hasher.update(bytes);
         file.write_all(bytes)

@@ -363,6 +363,9 @@ impl Node {
 
     pub(super) fn adopt(self: &Arc<Self>, state: &mut State, id: ClusterId, part: Part) {
         let Some(held) = state.parts.get_mut(&id) else { return };
+        if held.lineage.keeping == Keeping::Failures {
+            part.forgo_evidence();
+        }
         let states = part.state();
         let now = if *states.borrow() == crate::State::Running { PartState::Running } else { PartState::Paused };
         let following = self.clone().follow(id, states, held.lineage.clone());

@@ -36,6 +36,10 @@ impl Deadline {
         self.0.lock().cancel.get_or_insert(Due { real_ns: real_ns(), cause: Cause::Cancelled, reason: reason.into() });
     }
 
+    pub fn is_cancelled(&self) -> bool {
+        self.0.lock().cancel.is_some()
+    }
+
     /// The part has its ending, and may take its time over its results.
     pub fn meet(&self) {
         self.0.lock().excused_until_ns = u64::MAX;

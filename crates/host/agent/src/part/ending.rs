@@ -5,10 +5,12 @@ use super::{
     books::Farewell,
     callers::Release,
     deadline::Deadline,
+    evidence::Inquiry,
+    fork::Fork,
     handle::{ChannelAct, PartEndpoint, Request},
 };
 use crate::{Answer, ChannelEvent, ChannelTarget, Command, State, capture::Results};
-use lockstep_record::{Outcome, hang, signs};
+use lockstep_record::{Outcome, Record, hang, signs};
 use lockstep_world::Ending;
 use std::sync::atomic::Ordering;
 
@@ -17,15 +19,19 @@ const MAX_SILENT_TURNS: u32 = 1000;
 
 impl PartRunner {
     pub(super) fn end(mut self, mut ending: Ending, endpoint: &PartEndpoint) {
-        let Self { books, turns, peering, upkeep, callers, .. } = &mut self;
+        let Self { host, books, turns, peering, upkeep, callers } = &mut self;
         endpoint.mailbox.deadline.meet();
         let _ = turns.seating.urgency.relax();
         // A line that only the end cuts short is no fault of its writer.
         let first_unchecked = books.world.first_unchecked(books.now_ns());
+        let mut inquiry = None;
         if ending.outcome != Outcome::ClusterFailed {
             // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.
             let _ = peering.send(&mut books.barrier);
-            let finished = wind_down(books, turns, &endpoint.mailbox.deadline).and_then(|()| {
+            let source = Fork { host, books, turns, cancelled: &endpoint.mailbox.removed };
+            let finished = Inquiry::fork(source, &ending, &endpoint.mailbox).and_then(|forked| {
+                inquiry = forked;
+                wind_down(books, turns, &endpoint.mailbox.deadline)?;
                 turns.check_files()?;
                 books.recorder.finish(&books.world, &books.output.folder, books.barrier.now_ns(), &ending)
             });
@@ -76,6 +82,11 @@ impl PartRunner {
         let (farewells, releases) = (books.channels.take_farewells(), callers.take_releases());
         let parting = Some((self.into_peering(), farewells, releases));
         let parting = parting.filter(|_| ending.outcome != Outcome::ClusterFailed);
+        if let Some(inquiry) = inquiry {
+            inquiry.carry_out(&mut record, |record| {
+                endpoint.mailbox.deadline.is_cancelled() || !answer_with(Some(record), endpoint)
+            });
+        }
         endpoint.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);
         endpoint.state.send_replace(State::Ended(record));
         if let Some((peering, farewells, releases)) = parting {
@@ -99,11 +110,16 @@ impl PartRunner {
 
 /// Deals with the requests that an ended part has got, and returns whether it is still wanted.
 fn answer_unless_removed(endpoint: &PartEndpoint) -> bool {
+    match &*endpoint.state.borrow() {
+        State::Ended(record) => answer_with(Some(record), endpoint),
+        _ => answer_with(None, endpoint),
+    }
+}
+
+fn answer_with(record: Option<&Record>, endpoint: &PartEndpoint) -> bool {
     for request in endpoint.requests.try_iter() {
-        if let Request::Command(Command::Record, answer) = request
-            && let State::Ended(record) = &*endpoint.state.borrow()
-        {
-            let _ = answer.send(Ok(Answer::Record(record.clone())));
+        if let (Request::Command(Command::Record, answer), Some(record)) = (request, record) {
+            let _ = answer.send(Ok(Answer::Record(Box::new(record.clone()))));
         }
     }
     !endpoint.mailbox.removed.load(Ordering::Relaxed)

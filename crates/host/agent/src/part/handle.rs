@@ -142,6 +142,7 @@ pub(crate) struct Mailbox {
     /// Ends the thread's sleep.
     bell: Bell,
     pub removed: AtomicBool,
+    pub(super) forgoes_evidence: AtomicBool,
     pub gauges: Gauges,
     pub awaited: Awaited,
     pub(super) deadline: Deadline,
@@ -209,8 +210,9 @@ pub struct Part {
 impl Part {
     pub(crate) fn new(state: State) -> io::Result<(Self, PartEndpoint)> {
         let (sender, requests) = mpsc::channel();
-        let (bell, (gauges, awaited, deadline)) = (Bell::new()?, Default::default());
-        let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges, awaited, deadline });
+        let (bell, (removed, forgoes_evidence, gauges, awaited, deadline)) = (Bell::new()?, Default::default());
+        let mailbox =
+            Arc::new(Mailbox { requests: sender, bell, removed, forgoes_evidence, gauges, awaited, deadline });
         let (state, watcher) = watch::channel(state);
         let (tells_rest, rests) = watch::channel(false);
         Ok((
@@ -260,6 +262,11 @@ impl Part {
             Err(Error::Ended) => Ok(()),
             written => written,
         }
+    }
+
+    /// Keeps it from running `on_failure` commands. A search has many failures, and wants the evidence of few.
+    pub(crate) fn forgo_evidence(&self) {
+        self.owner.0.forgoes_evidence.store(true, Ordering::Relaxed);
     }
 
     /// Stops a part that should have ended long since, and says why it should.

@@ -16,6 +16,7 @@ mod books;
 mod callers;
 mod deadline;
 mod ending;
+mod evidence;
 mod extracts;
 mod fork;
 mod handle;

@@ -7,6 +7,14 @@ use std::{convert::Infallible, io, num::NonZero};
 
 impl PartRunner {
     pub(super) fn run(&mut self, endpoint: &PartEndpoint) -> Flow<Infallible> {
+        self.begin()?;
+        loop {
+            self.advance(endpoint)?;
+        }
+    }
+
+    /// Makes the calling thread the part's.
+    pub(super) fn begin(&mut self) -> Flow {
         self.turns.seating.sit()?;
         // While time passes at the stock rate, the default slack of 50 µs would make every guest timer that late.
         rustix::thread::set_current_timer_slack(NonZero::new(1)).map_err(io::Error::from)?;
@@ -18,13 +26,11 @@ impl PartRunner {
         let is_running = !self.books.world.control.paused;
         self.upkeep.set_running(&mut self.books, &mut self.turns, is_running)?;
         self.books.ask_first_tick();
-        loop {
-            self.advance(endpoint)?;
-        }
+        Ok(())
     }
 
     /// One round of the loop. On one host, a round that opens a window makes no system call but the window's own.
-    fn advance(&mut self, endpoint: &PartEndpoint) -> Flow {
+    pub(super) fn advance(&mut self, endpoint: &PartEndpoint) -> Flow {
         endpoint.mailbox.removal().map_or(Ok(()), Err)?;
         self.peering.receive(&mut self.books.barrier)?;
         self.books.crash_point("receive");

@@ -27,6 +27,8 @@ pub struct Channels {
     /// Those whose callers wait for the cluster to have heard.
     farewells: BTreeMap<u64, Farewell>,
     last_id: u64,
+    /// The agent itself is their caller, so nobody could see a warp.
+    pub are_unwatched: bool,
 }
 
 /// How a channel ended. If this is dropped, its caller hears only that the cluster has.
@@ -56,7 +58,7 @@ impl Channels {
     pub fn new(mailbox: &Arc<Mailbox>) -> Self {
         let mailbox = mailbox.clone();
         let (open, commands, connections, visitors, leavers, farewells) = Default::default();
-        Self { mailbox, open, commands, connections, visitors, leavers, farewells, last_id: 0 }
+        Self { mailbox, open, commands, connections, visitors, leavers, farewells, last_id: 0, are_unwatched: false }
     }
 
     pub(super) fn open_ones(&self) -> OpenChannels {
@@ -88,6 +90,9 @@ impl Channels {
 
     /// An idle connection does not hold back a cluster that a caller has sent on to some time.
     pub fn want_hold(&self, world: &World) -> bool {
+        if self.are_unwatched {
+            return false;
+        }
         let holds = |channel: &Channel| !channel.is_idle() || world.control.until_ns().is_none();
         !self.farewells.is_empty()
             || self.open.iter().any(|(id, it)| if it.is_deserted() { self.visitors.contains(id) } else { holds(it) })

@@ -69,6 +69,12 @@ impl Past {
         self
     }
 
+    /// That of the copy in which evidence is collected. It has none of the output so far.
+    pub fn into_inquiry(self) -> Self {
+        let world = self.world.into_inquiry(self.position.now_ns);
+        Self { written: Written::new(&world), world, ..self }
+    }
+
     /// That of the same part on another host. It stands at its fork stop, and its guests still have any recording that they follow.
     pub fn into_same(mut self) -> Self {
         self.recorded.was_following = false;

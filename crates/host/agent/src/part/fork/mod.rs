@@ -6,6 +6,7 @@ mod new_copy;
 mod restoring;
 mod saving;
 
+pub use new_copy::NewCopy;
 pub use restoring::RestoreAs;
 pub use saving::Saving;
 
@@ -15,8 +16,7 @@ use super::{
     turns::Slot,
 };
 use crate::{CopySpec, Error, Host, Part, hooks, snapshot::Key};
-use new_copy::NewCopy;
-use std::{fs::File, io, sync::atomic::AtomicBool};
+use std::{fs::File, io, path::PathBuf, sync::atomic::AtomicBool};
 
 /// A copy shares its processes' pages at first. This share of them is set aside for its page tables and first writes.
 const PRIVATE_SHARE: u64 = 8;
@@ -74,6 +74,21 @@ impl Fork<'_> {
             Error::Host(why) => Error::Host(format!("the fork failed: {why}")),
             other => other,
         }))
+    }
+
+    /// The copy in which a failure's evidence is collected. The outer error ends the source.
+    pub fn fork_for_inquiry(&mut self, folder: PathBuf) -> Flow<Result<NewCopy, Error>> {
+        let spec = CopySpec { cluster: String::new(), branch: None, continuation: None, folder };
+        let new_copy = |still: io::Result<()>, this: &Self| {
+            still?;
+            this.check_fork(std::slice::from_ref(&spec))?;
+            let (past, base) = (this.books.past(false)?.into_inquiry(), this.books.recorder.base());
+            Ok(NewCopy::new(this.host, past, base, &spec, super::Peering::none())?)
+        };
+        match new_copy(self.stand_still()?, self) {
+            Ok(mut copy) => Ok(self.copy_guests(std::slice::from_mut(&mut copy))?.map(|()| copy).map_err(Error::from)),
+            Err(error) => Ok(Err(error)),
+        }
     }
 
     /// Brings every guest to where it can be copied.

@@ -14,8 +14,8 @@ use crate::{
 use std::io;
 
 pub struct NewCopy {
-    part: Part,
-    endpoint: PartEndpoint,
+    pub part: Part,
+    pub(in crate::part) endpoint: PartEndpoint,
     pub runner: PartRunner,
     /// The slots that a continuation launches anew. It gets no copy of those: one that was still dying could take its
     /// successor's turn.

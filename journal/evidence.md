@@ -1,0 +1,62 @@
+# Collecting the evidence of a failure
+
+**Problem.** A wrong image and a crashing operator both gave `test exited with 1: context deadline exceeded`, with no pod's log. Twelve of 15 operators' suites collect logs on failure.
+Looking afterwards took a farm, a replay of 61 s and a recipe that the manual lacked, and the verdict could power the cluster off in the middle of it.
+Ten lines of each summary named gaps of the guest kernel that every passing boot has too.
+
+## Where the commands run
+
+Only the last option was built.
+
+| option | |
+|---|---|
+| In the run itself, after the test. | The verdict would wait for it, and could be changed by it. A time-out has no "after". |
+| In a replay that the client starts. | It needs no change to agents, but costs the whole run again, gives a farm's page nothing, and fails for runs that cannot be replayed. |
+| In a fork that the controller orders. | It would serve spread clusters too. But the verdict would have to wait through leases, changes of leader and moves, which is where most of the farm's bugs have been. |
+| **In a fork that the part makes for itself, as it ends.** | The farm sees only a part that takes longer to end. It cannot serve a spread cluster, whose parts would have to agree on the copy. A replay on one host does that. |
+
+The source is wound down first and the copy runs afterwards. So the recording is sealed before any command starts, and the copy's pages are no longer shared when it writes to them.
+
+A channel from outside holds the clock, so a `sleep 30` in a command would have taken 30 s. Here the agent is the caller and nobody can see a warp, so these channels hold nothing.
+
+A member that is off is booted without its command, as a Compose service is before its start. Booting it whole would let a database's recovery rewrite what one wants to see.
+Those members go second, since a node that comes back changes what the API says.
+
+A search fails in hundreds of branches and shrinks each finding through dozens more, and nobody knows which run is the last until it is over. So its parts collect nothing, and the client replays each finding once.
+
+## What is said
+
+Each node could have printed its own diagnosis, and the agent would then know nothing of Kubernetes. But fifty replicas on five nodes would be named five times, and a pod's object is on one member while its log is on another.
+So the agent reads the whole folder, as it already reads test runners' reports, and the clues travel in the record. The summary, JUnit, the page and Python then need no reader of their own.
+
+Logs come from the disks even while the API is up. That is one path for both cases, and it does not need the kubelet to answer.
+
+A webhook is named by the API server's counter of rejections. A request of the test's own makes no event, so events alone would miss the usual case.
+
+**Wrong guess: that a crash loop is a container which waits in `CrashLoopBackOff`.** In all the first runs on 1.34 the container was `terminated` at the verdict, with two restarts. So the rule goes by the last exit and the count.
+
+## Whether `failures` should tell these apart
+
+It does not. All seven planted faults still have one cause there.
+
+- A clue is true but need not be the cause. Suites make pods that crash or cannot pull on purpose, and a drawn fault leaves others unready at the verdict. One bug would split by the luck of the moment, and show as `new` again and again.
+- A search's branches and spread clusters have no clues, so the same failure would have two fingerprints.
+
+The summary shows the details of the first failure with each new set of clues, for up to ten. That costs only lines if it tells too many apart.
+
+## The gaps that every boot has
+
+| rule | why not |
+|---|---|
+| By the names of processes. | A user's pod may run `mount`, `iptables` or its own `etcd`. |
+| All that the node's own programs meet. | runc or `mount` may meet a new gap for a user's pod, which is just what one wants to see. |
+| What was met before the test began. | A boot that fails has not shown that those are harmless. |
+| Filter in the summary. | A member keeps its last 64 missing files, and the node's own programs can crowd a user's out. |
+| **A list, which only the cluster's own programs carry.** | It must be kept up. If it falls behind, a line of noise comes back, and a test fails. |
+
+With it, seven failing branches named no gap but the two that a planted pod looked for. One of those, `/proc/scsi`, is on the list.
+
+## `lockstep kubectl`
+
+It needed no new route. A replay may go its own way from any time, as a search's runs do, and its episode may differ from there. So the command replays an episode with no verdict member, no limit and no later fault.
+On four crowded cores the first question about 70 s took 31 s, the next 2.9 s, and one about 86 s then 6.8 s.
