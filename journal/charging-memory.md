@@ -17,7 +17,7 @@ Memory that can outlive a process is charged before it is given, and a kill goes
 | Whose growth is it? | A group is looked at whenever another process is about to run, so only one can have grown. The look leaves no trace, and the kill comes at the next point that a replay has too. | Keeping each process's growth since the last measurement, and scaling it back. The host decides when that was, so with free computing a seed would no longer name the victim. |
 | When is the member's cap judged? | Before every call, as a group's was. | Only before it idles, unmaps or exits. A program could then still print or send its success first. |
 | What about a loop that only reads the clock? | It is judged at the reading where its slice ends, which traps in every run. | At any reading that traps. That depends on the host's ticks. |
-| When is a second victim chosen? | Once the first has ended, as on Linux. Its files, buffers and tables are then really free. | Working out what it will free. That needs every holder of every file and socket. A copy into shared memory cannot wait, so it does this for private and anonymous shared pages only. |
+| When is a second victim chosen? | Once the first has ended, as on Linux. Its files, buffers and tables are then really free. | Working out what it will free. That needs every holder of every file and socket. [Copies](#copies-and-their-victims) were the hard case. |
 | How do survivors get room after a writer is killed at the limit? | Lasting memory stops 192 KiB and a 512th short, about what Linux charges for the victim's stack and page tables. | Nothing. A parent's next page would then kill it, where Linux has freed those tables. |
 
 The agent's count, its order to kill, the reports of buffers and the recording's list of kills are gone. So a seed now names a run with a kill for the member's `memory` too.
@@ -66,12 +66,40 @@ A model that had written none of this compared f4ba2c76 with 0ff946fc and with L
 - **One regression in kills:** [a call that a tmpfs refuses](bugs/refused-write-to-a-tmpfs-kills-for-memory.md) still asked for room.
 - **The model's tie was in the tests too.** The fourth program ended a step exactly at the limit, so a few pages of tables decided it, on Linux as well. Such a step is now not drawn, which changes no other of the 61 programs.
   With that, 700 programs agree under a group's limit, and 700 under a member's with free computing.
-- **Scattered shared memory is slow,** and that stays open. Past 12,000 separate runs a process's mapping is closed and opened again and again. 200,000 stores to 30,000 places took 1.2 s of cluster time, where 0ff946fc took 0.16 s.
+- **[Scattered shared memory](#scattered-shared-memory) was slow.** Past 12,000 separate runs a process's mapping was closed and opened again and again. 200,000 stores to 30,000 places took 1.2 s of cluster time, where 0ff946fc took 0.16 s.
   A dense table of 256 MiB that is filled at random gets over it, since its runs join: 1.0 s against 0.47 s.
-- **A `sendfile` or a `read` can still die with its victim,** if that holds memory files. So it did at 0ff946fc, and it stays open.
+- **A `sendfile` or a `read` could still [die with its victim](#copies-and-their-victims),** if that held memory files. So it did at 0ff946fc.
 - A `siglongjmp` out of a handler does escape the rest of a delay. By reading, Linux would have left the rest of those stores undone, and so not have delayed for them either.
 
 These held. PostgreSQL, Redis's forks, Java, Go, Node and Python's `multiprocessing` lived or died as at 0ff946fc, far from their `memory` and near it, with both kinds of computing, and their replays were exact.
 PostgreSQL beside a pool of Python's workers was forked and replayed, and gave the same digests from a snapshot.
 Futexes, signal stacks, thread stacks, code, `mremap`, `mincore` and short reads into a vast buffer all work in shared memory that is still absent.
 Results of 0ff946fc open in `logs`, `explain` and `timeline`, and a replay of one is refused with the two versions' names.
+
+## Copies and their victims
+
+A copy runs under the kernel's borrows, so it cannot wait. At 59f76a03 it chose a second victim at once, and counted nothing of the first one's files as freed.
+
+| option | verdict |
+|---|---|
+| Work out which files only the victim holds | No. Descriptors, mappings, sockets in flight and loops of those all hold files. |
+| Let every copy take its pages, and wait afterwards | Not alone. One `read` can take 2 GiB, which would outlive the reader and kill its survivors. |
+| Stop the copy short | No. A short read of a file, or half a datagram, is another wrong answer. |
+| Open the pages first where the length is known, and wait between pieces | Chosen for files, devices and `getrandom`. `sendfile` and `splice` could always wait, and only did not. |
+
+A copy from a pipe or a socket does take its pages and wait afterwards, since a buffer bounds it. What is left is a read of over 192 KiB from one of those, in a group with files in memory, whose victim frees less than the read took. That can cost another victim. It was argued, and not seen.
+
+## Scattered shared memory
+
+The host allows a process about 65,000 mappings, so no design that protects each unused page with `mprotect` can hold more than about 30,000 runs. All but the last of these were weighed on paper.
+
+| option | verdict |
+|---|---|
+| A higher line, or closing only some runs | It moves the line. |
+| Take the faults off the clock exactly | A fault costs microseconds and varies by as much, and the store that it serves costs nanoseconds. |
+| Guard markers (`MADV_GUARD_INSTALL`), which cut no mapping | Exact, but shared memory takes them only from Linux 6.15. A recording or a snapshot could not go to an older host. |
+| Charge the gaps too, as huge pages would | Figures and kills would be wrong by up to the whole mapping. |
+| Open it whole, and find its pages afterwards | Chosen, for charged computing. |
+
+The last is 0ff946fc's way, which cannot say who had how much when the limit was reached. It guessed, and this does not: a kill in such a group makes the run `incomplete`.
+Free computing keeps the exact way, since its faults cost only real time, and its figures must be the same on every host. That is also how a user gets the kill judged.

@@ -79,3 +79,21 @@ fn growth_is_its_takers_with_free_computing_too() {
     scratch.compile("guest/root/cgroup_growth.c", &[]).run(&episode, &[]).exits(0);
     scratch.check_replay("episode", &[]);
 }
+
+#[test]
+fn a_limit_that_scattered_shared_memory_reaches_is_judged_only_with_free_computing() {
+    let scratch = Scratch::new();
+    scratch.compile("guest/root/cgroup_scattered.c", &[]);
+    for (computing, arguments, outcome) in [
+        ("charged", &["overfills"][..], "incomplete"),
+        ("free", &["overfills"], "pass"),
+        ("charged", &["overfills", "itself"], "incomplete"),
+        ("free", &["overfills", "itself"], "fail"),
+    ] {
+        let episode = format!("computing = '{computing}'\nseed = 1\n{}", program_episode("1h", arguments));
+        let said = scratch.run(&episode, &[]).exits((outcome != "pass").into()).stdout;
+        assert_eq!(scratch.report("episode")["outcome"], outcome);
+        assert_eq!(said.contains("over 12,000 separate places"), outcome == "incomplete", "{said}");
+        scratch.check_replay("episode", &[]);
+    }
+}

@@ -381,6 +381,11 @@ pub enum FromGuest<'a> {
     Panic {
         text: &'a str,
     },
+    /// From this time the member may not do as it would on Linux. The words follow its name.
+    Unjudged {
+        at_ns: u64,
+        why: &'a str,
+    },
 }
 
 /// A member runs a command in another through a channel, as an outside caller does.

@@ -26,6 +26,7 @@ pub fn random<T: FromBytes + IntoBytes>() -> T {
 /// Fills what is left of a program's buffer.
 pub fn write_to(to: &mut Writer) -> Result {
     let mut block = [0; 256];
+    to.await_room(usize::MAX);
     to.generate(usize::MAX, |to, len| {
         let block = &mut block[..len.min(256)];
         fill(block);

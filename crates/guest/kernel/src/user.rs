@@ -377,6 +377,21 @@ impl<'a> Writer<'a> {
         self.cursor.done
     }
 
+    /// Call it before writing `most` bytes, if no buffer of the kernel's bounds that. It may wait for memory.
+    #[inline]
+    pub fn await_room(&self, most: usize) {
+        let mut left = most.min(self.remaining());
+        if self.is_user() && left > mm::SHORT_COPY_BYTES {
+            for span in self.cursor.rest.iter().rev() {
+                let len = span.len().min(left);
+                left -= len;
+                if len > 0 {
+                    mm::await_shared_pages(span.start..span.start + len);
+                }
+            }
+        }
+    }
+
     /// Hands up to `most` bytes of room to `fill`, a piece at a time with the count so far, until it fills less than a piece.
     pub fn fill_with(&mut self, most: usize, mut fill: impl FnMut(Sink, usize) -> Result) -> Result {
         self.cursor.advance(most, |span, moved| match &mut self.kernel {

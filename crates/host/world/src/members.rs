@@ -231,6 +231,13 @@ impl World {
         self.fail(Failure { at_ns, member, reason: text, cause: Cause::Exited })
     }
 
+    /// It counts as a failure does, so that none which comes of it gives the verdict.
+    pub fn hear_unjudged(&mut self, slot: usize, at_ns: u64, why: &str) -> Option<StopReason> {
+        let member = self.members[slot].record.index;
+        let reason = format!("{} {why}", self.plan.names[usize::from(member)]);
+        self.fail(Failure { at_ns, member, reason, cause: Cause::Unchecked })
+    }
+
     /// One of this part's members has failed the episode.
     pub(super) fn fail(&mut self, failure: Failure) -> Option<StopReason> {
         (!self.is_left_behind(&failure) && self.findings.failed_here(&failure)).then_some(StopReason::Failed(failure))

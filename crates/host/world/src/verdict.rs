@@ -116,7 +116,9 @@ impl Findings {
 }
 
 fn keep_earliest(known: &mut Option<Failure>, failure: &Failure) -> bool {
-    let is_earliest = known.as_ref().is_none_or(|known| failure < known);
+    // What a member does in the instant at which it can no longer be judged may come of that.
+    let order = |it: &Failure| (it.at_ns, it.cause != Cause::Unchecked);
+    let is_earliest = known.as_ref().is_none_or(|known| (order(failure), failure) < (order(known), known));
     if is_earliest {
         *known = Some(failure.clone());
     }

@@ -36,6 +36,11 @@ static void what_passes_the_limit_on_a_files_size(void) {
         FAILS(pwrite(file, source, MUCH, 2 * MIB), EFBIG))), 0);
 }
 
+static void a_range_of_zeroes(void) {
+    EQ(wait_status(CHILD_IN("tight", FAILS(fallocate(sealed(0), FALLOC_FL_ZERO_RANGE, 0, MUCH), EOPNOTSUPP))), 0);
+    FAILS(fallocate(OK(creat("/dev/shm/zeroes", 0600)), FALLOC_FL_ZERO_RANGE | FALLOC_FL_KEEP_SIZE, 0, 1), EOPNOTSUPP);
+}
+
 int main(void) {
     start_in_root();
     source = OK(mmap(NULL, MUCH, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
@@ -43,5 +48,6 @@ int main(void) {
     PUT("tight/memory.max", "16M");
     RUN(more_than_its_tmpfs_holds);
     RUN(what_a_seal_forbids);
+    RUN(a_range_of_zeroes);
     RUN(what_passes_the_limit_on_a_files_size);
 }

@@ -126,6 +126,11 @@ pub fn notice(text: &str) {
     send(&FromGuest::Notice { at_ns: clock::now(), text: clipped(text) });
 }
 
+/// Says that the member may no longer do as it would on Linux, so that the run can neither pass nor fail from then on.
+pub fn give_up_verdict(why: &str) {
+    send(&FromGuest::Unjudged { at_ns: clock::now(), why: clipped(why) });
+}
+
 /// Counts a call or an option that the kernel lacks, and returns the error to give for it.
 pub fn unsupported(call: &str, error: Errno) -> Errno {
     if !is_expected(call) {

@@ -184,6 +184,7 @@ fn remap(space: &AddressSpace, mut old: Range<usize>, new_len: usize, flags: u32
     }
     let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
     let start = space.place_in_exchange(placement, new_len, old.len())?.start;
+    space.catch_up_on_loose();
     space.before_release(&(start..start + new_len));
     space.withdraw_patches_in(&old);
     space.make_room_on_host();

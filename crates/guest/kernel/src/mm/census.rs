@@ -264,7 +264,7 @@ impl Census {
 
     /// That of a child, which has all the pages of the space in view.
     pub fn fork(&self) -> Self {
-        self.refresh(Precision::Exact);
+        self.refresh(Precision::Exact, || ());
         self.era.set(new_era());
         self.forked.replace(self.private.borrow().iter().map(|(run, _)| run.clone()).collect());
         Self {
@@ -324,7 +324,7 @@ impl Census {
     }
 
     /// Lists the space in view if need be, and gives what it has beside its list.
-    fn refresh(&self, precision: Precision) -> Gained {
+    fn refresh(&self, precision: Precision, list_more: impl FnOnce()) -> Gained {
         let gained = || {
             let most_bytes = pages::faults()?.checked_sub(self.faults.get()?)? * PAGE;
             let estimate_bytes = (precision == Precision::Estimate && most_bytes > 0).then(|| self.estimate_bytes());
@@ -336,6 +336,7 @@ impl Census {
         };
         gained().filter(|gained| self.judge(*gained, precision).is_some()).unwrap_or_else(|| {
             self.list();
+            list_more();
             self.other_bytes.set(pages::private_bytes().saturating_sub(self.listed_bytes()));
             self.faults.set(pages::faults());
             Gained::default()
@@ -438,11 +439,30 @@ pub(super) fn copy_pages(pages: &[(usize, State)]) -> Result<Vec<(usize, Vec<u8>
 
 /// None of these leaves a trace, so they may be asked at any time.
 impl AddressSpace {
+    /// Lists the space in view if need be. The faults that a listing explains include those in loose shared memory.
+    fn refresh(&self, precision: Precision) -> Gained {
+        self.census.refresh(precision, || {
+            if self.has_loose.get() {
+                self.list_loose()
+            }
+        })
+    }
+
+    /// Call it before pages of shared memory leave the space, or are counted.
+    pub(super) fn catch_up_on_loose(&self) {
+        if self.has_loose.get() {
+            crate::sched::off_the_clock(|| self.unlisted_bytes(Precision::Exact));
+        }
+    }
+
     /// Brings its list near enough, and gives what it has beside that.
     fn unlisted_bytes(&self, precision: Precision) -> usize {
         let census = &self.census;
+        // An estimate is of private pages alone.
+        let precision =
+            if self.has_loose.get() && precision == Precision::Estimate { Precision::Exact } else { precision };
         census.gained.get().and_then(|gained| census.judge(gained, precision)).unwrap_or_else(|| {
-            let gained = self.visit(|| census.refresh(precision));
+            let gained = self.visit(|| self.refresh(precision));
             census.gained.set(Some(gained).filter(|_| !self.is_entered()));
             census.judge(gained, precision).expect("it has been brought near enough")
         })
@@ -469,6 +489,7 @@ impl AddressSpace {
 
     /// The shared memory and files that it has used.
     pub(super) fn used_shared_bytes(&self) -> u64 {
+        self.catch_up_on_loose();
         let gained = self.census.gained.get();
         if !gained.is_some_and(|it| it.has_loads) {
             self.list_loads(Precision::Estimate);
@@ -484,7 +505,7 @@ impl AddressSpace {
             return;
         }
         self.visit(|| {
-            census.refresh(Precision::Exact);
+            self.refresh(Precision::Exact);
             self.list_loads(Precision::Exact);
         });
         census.is_surveyed.set(!self.is_entered());

@@ -1,11 +1,13 @@
 //! Page faults that the host reports, but that are the kernel's to serve or to explain.
 
 use super::{AddressSpace, Backing, Region, page_ceil, page_floor, space::in_view, view, writes};
-use crate::prelude::*;
+use crate::{cgroup::memory, prelude::*, process};
 use core::ops::Range;
 use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, PROT_EXEC, PROT_NONE, SEGV_MAPERR, SIGBUS, SIGSEGV};
-use lockstep_platform::{Fault, HostError, host_failed, meter};
+use lockstep_platform::{Fault, HostError, host_failed, layout::GUEST_END, meter};
 
+/// A copy of this length fits in the room that is kept below each limit on memory.
+pub const SHORT_COPY_BYTES: usize = 64 << 10;
 pub(super) const PAGE_FAULT: u64 = 14;
 /// Bits of a page fault's error code.
 const IS_PRESENT: u64 = 1;
@@ -162,6 +164,22 @@ pub fn admit_stores(range: Range<usize>) -> bool {
         }
     });
     changed
+}
+
+/// Comes before a long copy, which cannot wait. It opens the shared pages of a range piece by piece, and waits for any victim of that.
+pub fn await_shared_pages(range: Range<usize>) {
+    let (space, thread) = (AddressSpace::current(), process::current());
+    for part in space.within(&(page_floor(range.start)..page_ceil(range.end.min(GUEST_END)))) {
+        let lacks_pages = |piece: &Range<usize>| {
+            space.has_absent(piece) || part.is_shared_file() && space.stored.borrow().gaps(piece).next().is_some()
+        };
+        let pieces = part.backed().step_by(SHORT_COPY_BYTES).map(|at| at..part.backed().end.min(at + SHORT_COPY_BYTES));
+        for piece in pieces.take_while(|_| part.shared && part.is_writable() && !thread.is_ending()).filter(lacks_pages)
+        {
+            admit_stores(piece);
+            memory::await_room(&thread);
+        }
+    }
 }
 
 /// Does for the kernel's own loads from a range in view what a program's faults would. If that changed anything, it has `load` try again.

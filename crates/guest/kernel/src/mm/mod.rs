@@ -38,8 +38,8 @@ pub use census::{Precision, held_bytes};
 pub use chores::do_chore;
 pub use extent::{Extent, overlap, parts};
 pub use fault::{
-    IS_FETCH, IS_WRITE, admit_stores, admitting_loads, admitting_offered_loads, is_first_store, note_missing_page,
-    serve_fault, serve_fault_late, shown_fault,
+    IS_FETCH, IS_WRITE, SHORT_COPY_BYTES, admit_stores, admitting_loads, admitting_offered_loads, await_shared_pages,
+    is_first_store, note_missing_page, serve_fault, serve_fault_late, shown_fault,
 };
 pub use generated::close_opened_code;
 pub use limits::{commit_limit_bytes, committed_bytes, is_past_all_memory};

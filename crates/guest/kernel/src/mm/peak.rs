@@ -107,6 +107,9 @@ impl AddressSpace {
         }
         self.peak_mapped_bytes();
         let shared = if self.has_shared_memory() { self.within(range) } else { Vec::new() };
+        if shared.iter().any(|it| it.shared_memory().is_some()) {
+            self.catch_up_on_loose();
+        }
         let shared_bytes =
             shared.iter().filter(|it| matches!(it.backing, Backing::Shared(_))).map(Region::bytes).sum::<usize>();
         let list = || sched::off_the_clock(|| self.census.private_bytes_in(range)) as u64;

@@ -1,15 +1,28 @@
 //! Anonymous shared memory. It can outlive the process that fills it, so each page is charged before it is given.
 //!
 //! A process's mapping starts [absent](super::absent), and the pages that it has opened are its use of the memory.
+//!
+//! A host allows a process only so many open runs. With more, they are closed again and again, and no clock can leave out what the faults
+//! cost. So where computing is charged, such memory becomes *loose*: it opens whole, and its pages are found afterwards, as private ones are.
 
-use super::{AddressSpace, Backing, Region, census::blocks_around, page_floor, space::spaces, window::Window};
+use super::{
+    AddressSpace, Backing, Region,
+    census::{blocks_around, parts_to_list},
+    page_floor,
+    space::spaces,
+    window::Window,
+};
 use crate::{
     cgroup::memory::{self, Charge, Kind, Request, Room},
+    machine,
     prelude::*,
-    sched,
+    process, sched,
 };
 use core::ops::Range;
-use lockstep_platform::store;
+use lockstep_platform::{
+    pages::{self, State},
+    store,
+};
 use rangemap::RangeSet;
 
 /// A process that goes through the memory in order is given one part in this many ahead of what it has used, up to a piece.
@@ -25,11 +38,18 @@ pub struct SharedMemory {
     pub(super) size: u64,
     /// As on Linux, that includes pages which are no longer mapped.
     pub charge: Charge,
+    /// From then on its charge lags by what the host decides, so that must leave no trace.
+    pub is_loose: Cell<bool>,
 }
 
 impl SharedMemory {
     pub(super) fn new(size: u64) -> Result<Rc<Self>> {
-        Ok(Rc::new(Self { window: Window::new()?, size, charge: Charge::new(Kind::Shared) }))
+        Ok(Rc::new(Self {
+            window: Window::new()?,
+            size,
+            charge: Charge::new(Kind::Shared),
+            is_loose: Cell::new(false),
+        }))
     }
 
     /// Zeroes a range and frees its memory, so that whoever uses it next is charged again.
@@ -62,6 +82,10 @@ impl Drop for SharedMemory {
 impl Region {
     pub(super) fn shared_memory(&self) -> Option<&Rc<SharedMemory>> {
         if let Backing::Shared(memory) = &self.backing { Some(memory) } else { None }
+    }
+
+    fn is_loose(&self) -> bool {
+        self.shared_memory().is_some_and(|memory| memory.is_loose.get())
     }
 }
 
@@ -102,18 +126,58 @@ impl AddressSpace {
         sched::off_the_clock(|| {
             if self.shared_runs.get() >= MOST_OPEN_RUNS {
                 self.shared_runs.set(0);
-                self.regions_where(|it| it.shared_memory().is_some())
-                    .iter()
-                    .for_each(|it| self.make_absent(it.backed()));
+                for region in self.regions_where(|it| it.shared_memory().is_some()) {
+                    if machine::boot().free_computing {
+                        self.make_absent(region.backed())
+                    } else {
+                        self.loosen(&region)
+                    }
+                }
             }
             for part in self.absent_in(range).into_iter().filter(is_wanted) {
                 let whole = self.region_at(part.start).map(|it| it.clipped(&it.backed())).expect("it is mapped");
+                if whole.is_loose() {
+                    self.loosen(&whole);
+                    continue;
+                }
                 for start in (part.start..part.end).step_by(PIECE_BYTES) {
                     self.open_piece(&whole, start..part.end.min(start + PIECE_BYTES), is_store)?;
                 }
             }
             Ok(true)
         })
+    }
+
+    fn loosen(&self, region: &Region) {
+        region.shared_memory().inspect(|memory| memory.is_loose.set(true));
+        self.has_loose.set(true);
+        if !region.backed().is_empty() {
+            self.make_room_on_host();
+            self.absent.borrow_mut().remove(region.backed());
+            self.protect_anew(region);
+        }
+    }
+
+    /// Charges the pages of loose memory that the space in view has used. This leaves no trace.
+    pub(super) fn list_loose(&self) {
+        let is_own = |it: &Rc<process::Process>| it.space().is_some_and(|space| core::ptr::eq(&*space, self));
+        let group = process::all().into_iter().find(is_own).map_or_else(memory::running_group, |it| it.cgroup());
+        for region in self.regions_where(|it| it.is_loose() && !it.backed().is_empty()) {
+            let memory = region.shared_memory().expect("it is shared memory");
+            let unused = Vec::from_iter(self.census.used.borrow().gaps(&region.backed()));
+            // Each listing is a host call, and the gaps between used pages are many.
+            let Some(span) = unused.first().zip(unused.last()).map(|(first, last)| first.start..last.end) else {
+                continue;
+            };
+            for part in parts_to_list(span.clone()).unwrap_or_else(|| Vec::from([span])) {
+                pages::list(part, |run, state| {
+                    if state == State::Backed && self.census.used.borrow().gaps(&run).next().is_some() {
+                        memory.charge.add_to(&group, &region.clipped(&run).offsets());
+                        self.census.used.borrow_mut().insert(run);
+                    }
+                });
+            }
+        }
     }
 
     fn open_piece(&self, whole: &Region, piece: Range<usize>, is_store: bool) -> Result<()> {

@@ -128,6 +128,8 @@ pub struct AddressSpace {
     pub(super) unfetched: RefCell<RangeSet<usize>>,
     /// How many runs of [shared memory](super::shared) it has opened, since all of that was last absent.
     pub(super) shared_runs: Cell<usize>,
+    /// It has opened loose shared memory.
+    pub(super) has_loose: Cell<bool>,
     /// What a replay has [borrowed](Self::lend) for its own code.
     pub(super) lent: RefCell<RangeSet<usize>>,
     pub(super) wires: RefCell<Wires>,
@@ -207,6 +209,7 @@ impl AddressSpace {
         self.unused_stack.take();
         self.openings.set(0);
         self.shared_runs.set(0);
+        self.has_loose.set(false);
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END)?;
         self.host.start_afresh();
@@ -250,6 +253,7 @@ impl AddressSpace {
             absent: RefCell::default(),
             unfetched: RefCell::default(),
             shared_runs: Cell::new(0),
+            has_loose: Cell::new(false),
             lent: RefCell::default(),
             wires: RefCell::default(),
             generated,

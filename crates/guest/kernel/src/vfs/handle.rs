@@ -184,7 +184,7 @@ impl Handle {
         }
         let start = || if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let end = || start().saturating_add(from.remaining() as u64).min(most_size());
-        let fitting = file.make_room(|| start()..end(), from.is_user());
+        let fitting = file.make_room(|| start()..end());
         let (path, start) = (self.path.current()?, start());
         let room = (size_limit(start.saturating_add(1))? - start).min(fitting.unwrap_or(u64::MAX));
         let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;
@@ -230,7 +230,9 @@ impl File for Handle {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
         let path = self.path.current()?;
         if let Some(file) = path.inode().regular() {
-            self.await_pages(file, open, offset.unwrap_or(self.position.get()), to)?;
+            let start = || offset.unwrap_or(self.position.get());
+            self.await_pages(file, open, start(), to)?;
+            to.await_room(file.size().saturating_sub(start()) as usize);
         }
         // Another reader may have moved the position meanwhile.
         let start = offset.unwrap_or(self.position.get());

@@ -37,6 +37,10 @@ fn len(range: &Range<u64>) -> u64 {
     range.end - range.start
 }
 
+pub fn running_group() -> Rc<Cgroup> {
+    process::try_current().map_or_else(cgroup::root, |thread| thread.process.cgroup())
+}
+
 impl Charge {
     pub fn new(kind: Kind) -> Self {
         Self { kind, owners: RefCell::default() }
@@ -69,13 +73,16 @@ impl Charge {
 
     /// Charges the running thread's group with the pages of a range that are new. [`make_room`](super::make_room) comes first.
     pub fn add(&self, pages: &Range<u64>) {
+        self.add_to(&running_group(), pages);
+    }
+
+    pub fn add_to(&self, group: &Rc<Cgroup>, pages: &Range<u64>) {
         for gap in self.gaps(pages) {
-            let group = process::try_current().map_or_else(cgroup::root, |thread| thread.process.cgroup());
             for Cgroup { memory, .. } in group.ancestry() {
                 memory.charged(self.kind).update(|total| total + len(&gap));
                 memory.most_file_bytes.update(|most| most.max(memory.file_bytes.get()));
             }
-            self.owners.borrow_mut().insert(gap, Owner(group));
+            self.owners.borrow_mut().insert(gap, Owner(group.clone()));
         }
     }
 

@@ -101,10 +101,11 @@ impl Cgroup {
     fn measure_growth(self: &Rc<Self>, grower: Option<&Thread>, limit: u64) -> u64 {
         let (growth, settings, measured) = (&self.memory.growth, self.shown_memory_settings(), Cell::new(0));
         let used = sched::off_the_clock(|| {
-            let kept_bytes = self.kept_bytes() - self.doomed_bytes();
+            let doomed_bytes = self.doomed_bytes();
             Precision::exact_past(limit, |precision| {
                 measured.set(self.measured_bytes(precision));
-                measured.get() + kept_bytes
+                // To measure may have found pages of loose shared memory.
+                measured.get() + self.kept_bytes() - doomed_bytes
             })
         });
         let (used_ns, host_ns) = (sched::used_ns(), meter::lap_began_ns());

@@ -25,6 +25,9 @@ const LONGEST_END_NS: u64 = 1_000_000_000;
 /// In place of a victim's id: the last one has yet to end.
 const AWAITED: u32 = 0;
 
+const UNJUDGED: &str = "ran out of memory while it used shared memory in over 12,000 separate places, so whom Linux would \
+    kill is not known: set `computing = \"free\"`, or give it more memory";
+
 /// A process that has been killed for memory, and until when it is awaited.
 type Victim = (Weak<Process>, u64);
 
@@ -46,7 +49,7 @@ enum Occasion {
     Entry,
     /// It is about to change a file in memory.
     Write,
-    /// It is in the middle of a copy, so it can neither wait nor come back later.
+    /// It is in the middle of a copy, so it can wait only once that is done.
     Copy,
     /// It needs a page, and can wait only at the entry that follows.
     Fault,
@@ -71,7 +74,7 @@ pub struct Request<'a> {
 /// The answer to a request.
 pub enum Room {
     Enough,
-    /// A victim has yet to make it. The thread may take what its fault needs and nothing ahead, and will then wait.
+    /// A victim has yet to make it. The thread may take what its fault or its copy needs and nothing ahead, and will then wait.
     Awaited,
     /// The thread has been killed, and this much would have fitted.
     Refused(u64),
@@ -81,14 +84,20 @@ pub enum Room {
 /// Returns false if it must see to a signal first, and then enter again.
 #[inline]
 pub fn enforce(thread: &Thread) -> bool {
-    if thread.awaits_victim.take() {
-        await_victim(thread);
-    }
+    await_room(thread);
     judge_own(thread, Occasion::Entry, None);
     delay::pay(thread, || watcher(thread, Occasion::Delay, 0))
 }
 
-/// The same for a thread in a long burst, which cannot be delayed.
+/// Waits for the victim whose room a fault or a copy has [taken already](Room::Awaited), if there is one.
+#[inline]
+pub fn await_room(thread: &Thread) {
+    if thread.awaits_victim.take() {
+        await_victim(thread);
+    }
+}
+
+/// As [`enforce`], for a thread in a long burst, which cannot be delayed.
 pub fn enforce_in_burst(thread: &Thread) {
     judge_own(thread, Occasion::Burst, None);
 }
@@ -154,7 +163,7 @@ fn judge(thread: &Thread, nearest: Option<Rc<Cgroup>>, occasion: Occasion, reque
         let group = limited_groups(nearest.clone()).find(|group| group.depth() == found as u8);
         match group.zip(process::find((found >> 8) as u32)) {
             Some((group, victim)) => group.kill_for_memory(&victim),
-            None if occasion == Occasion::Fault => {
+            None if matches!(occasion, Occasion::Fault | Occasion::Copy) => {
                 thread.awaits_victim.set(true);
                 break;
             }
@@ -186,9 +195,11 @@ fn first_reached(
     }
     short.sort_by_key(|(lacking_bytes, ..)| *lacking_bytes);
     short.into_iter().rev().find_map(|(lacking_bytes, group, max)| {
-        let pid = match (dying_victim(), occasion) {
-            (None, _) | (_, Occasion::Copy) => sched::off_the_clock(|| group.choose_victim(max))?.pid,
-            (_, Occasion::Entry | Occasion::Write | Occasion::Fault) => AWAITED,
+        // A copy goes on at once, so it may take only the room that the victim's end could make.
+        let cannot_fit = occasion == Occasion::Copy && lacking_bytes > group.held_open_bytes();
+        let pid = match (dying_victim().filter(|_| !cannot_fit), occasion) {
+            (None, _) => sched::off_the_clock(|| group.choose_victim(max))?.pid,
+            (_, Occasion::Entry | Occasion::Write | Occasion::Copy | Occasion::Fault) => AWAITED,
             // That one's end will bring another look.
             _ => return None,
         };
@@ -221,6 +232,11 @@ impl Cgroup {
 
     /// Kills a process because this group is short of memory, and with it any group inside that dies together.
     fn kill_for_memory(self: &Rc<Self>, victim: &Rc<Process>) {
+        let mut memories =
+            self.all_living().into_iter().filter_map(|it| it.space()).flat_map(|it| it.shared_memories());
+        if memories.any(|memory| memory.is_loose.get()) {
+            machine::give_up_verdict(UNJUDGED);
+        }
         let notice = self.notice_of_kill(victim);
         NOTICES.borrow_mut().push(notice);
         self.note(Event::Max);

@@ -5,10 +5,10 @@ mod delay;
 mod growth;
 mod killing;
 
-pub use charge::{Charge, Kind, measure_shrunk_groups};
+pub use charge::{Charge, Kind, measure_shrunk_groups, running_group};
 pub use delay::Delay;
 pub use growth::{is_far_past_cap, note_switch};
-pub use killing::{Request, Room, enforce, enforce_before_blocking, enforce_in_burst, make_room, note_end};
+pub use killing::{Request, Room, await_room, enforce, enforce_before_blocking, enforce_in_burst, make_room, note_end};
 
 use super::{Cgroup, Controllers};
 use crate::{
@@ -121,7 +121,7 @@ impl Cgroup {
 
     /// The private memory of its processes and of those below, and the shared memory that they have been given.
     pub fn anonymous_bytes(self: &Rc<Self>) -> u64 {
-        process::shown(|precision| process::total_bytes(&self.all_living(), precision)) + self.memory.shared_bytes.get()
+        process::shown(|precision| process::total_bytes(&self.all_living(), precision) + self.memory.shared_bytes.get())
     }
 
     /// Raises its peak and those above it. Call it before memory leaves it. This leaves no trace.
@@ -129,12 +129,12 @@ impl Cgroup {
         let groups = core::iter::successors(Some(self), |group| group.parent.as_ref()).filter(|it| it.is_accounted());
         for group in groups.filter(|group| group.controllers().contains(Controllers::MEMORY)) {
             let file_bytes = group.memory.most_file_bytes.replace(group.memory.file_bytes.get());
-            let charged_bytes = file_bytes + group.memory.shared_bytes.get();
             group.memory.peak.measure(|precision| {
                 // A program can pass `memory.max` before it is killed, where Linux would have stopped it there.
                 let limit =
                     group.ancestry().filter_map(|above| above.shown_memory_settings().max).min().unwrap_or(u64::MAX);
-                (process::total_bytes(&group.all_living(), precision) + charged_bytes).min(limit)
+                (process::total_bytes(&group.all_living(), precision) + group.memory.shared_bytes.get() + file_bytes)
+                    .min(limit)
             });
         }
     }
@@ -167,8 +167,13 @@ impl Cgroup {
     /// The part of which the kernel keeps count.
     #[inline]
     fn kept_bytes(&self) -> u64 {
-        let other_bytes = if self.is_root() { system::buffered_bytes() as u64 } else { self.memory.file_bytes.get() };
-        self.memory.shared_bytes.get() + other_bytes
+        self.memory.shared_bytes.get() + self.held_open_bytes()
+    }
+
+    /// Its buffers and files in memory. A process that holds them frees them only as it ends.
+    #[inline]
+    fn held_open_bytes(&self) -> u64 {
+        if self.is_root() { system::buffered_bytes() as u64 } else { self.memory.file_bytes.get() }
     }
 
     /// Its shared memory that only dying processes map.

@@ -76,7 +76,10 @@ pub fn read(device: u64, to: &mut Writer) -> Result {
     match device {
         NULL => Ok(0),
         RANDOM | URANDOM => entropy::write_to(to),
-        _ => to.write_zeroes(usize::MAX),
+        _ => {
+            to.await_room(usize::MAX);
+            to.write_zeroes(usize::MAX)
+        }
     }
 }
 

@@ -91,6 +91,9 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     let target = location_of(&open).into_current()?;
     let inode = target.inode();
     let file = inode.regular().ok_or(if inode.kind() == S_IFIFO { Errno::ESPIPE } else { Errno::ENODEV })?;
+    if mode & FALLOC_FL_ZERO_RANGE != 0 && inode.volume.kind.storage == crate::vfs::Storage::Memory {
+        return Err(Errno::EOPNOTSUPP);
+    }
     if !keep_size && range.end > file.size() {
         size_limit(range.end)?;
     }

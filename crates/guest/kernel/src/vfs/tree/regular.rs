@@ -120,10 +120,10 @@ impl Regular {
 
     /// Comes before a write to a file in memory, and kills until the running thread's limits have room for its pages.
     /// If that kills the thread itself, it gives how much of the range fits. The range is asked for again after a wait.
-    pub fn make_room(&self, range: impl Fn() -> Range<u64>, may_wait: bool) -> Option<u64> {
+    pub fn make_room(&self, range: impl Fn() -> Range<u64>) -> Option<u64> {
         let is_allowed = |range: &Range<u64>| self.refuse_if_sealed(WRITE_SEALS, range.end).is_ok();
         let range = || Some(overlap(&range(), &(0..Extent::BYTES))).filter(is_allowed).unwrap_or_default();
-        let Room::Refused(room_bytes) = self.ask_for_room(range, may_wait) else { return None };
+        let Room::Refused(room_bytes) = self.ask_for_room(range, true) else { return None };
         let mut left_bytes = room_bytes - room_bytes % PAGE as u64;
         let end = self.in_memory.as_ref()?.gaps(&pages_around(&range())).into_iter().find_map(|gap| {
             match left_bytes.checked_sub(gap.end - gap.start) {

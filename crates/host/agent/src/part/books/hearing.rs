@@ -97,6 +97,11 @@ impl Books {
             }
             FromGuest::Fault { id, at_ns, line } => self.ask_guest_fault(slot, id, at_ns, line),
             FromGuest::FaultBegun { at_ns } => member.unfinished_faults.add(at_ns),
+            FromGuest::Unjudged { at_ns, why } => {
+                if let Some(reason) = self.world.hear_unjudged(slot, at_ns, why) {
+                    self.ask_for_guest(slot, at_ns, reason, None);
+                }
+            }
             FromGuest::FaultResumed => member.unfinished_faults.remove(),
             FromGuest::Exited { code, at_ns, by_fault } => {
                 if let Some(reason) = self.world.exited(slot, code, at_ns, by_fault) {

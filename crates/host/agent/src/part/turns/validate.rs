@@ -37,6 +37,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         FromGuest::Notice { text, .. }
         | FromGuest::NotReplayable { why: text, .. }
         | FromGuest::Astray { why: text }
+        | FromGuest::Unjudged { why: text, .. }
         | FromGuest::Module { name: text, .. }
         | FromGuest::Trace { line: text, .. }
         | FromGuest::Closed { result: Err(text), .. }
@@ -55,6 +56,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     | FromGuest::Notice { at_ns, .. }
     | FromGuest::Fault { at_ns, .. }
     | FromGuest::ForPeer { at_ns, .. }
+    | FromGuest::Unjudged { at_ns, .. }
     | FromGuest::FaultBegun { at_ns }
     | FromGuest::DiskUsed { at_ns, .. }
     | FromGuest::Stopped { at_ns }
