@@ -183,6 +183,24 @@ fn a_failure_at_another_line_is_new_once_and_names_the_one_that_it_resembles() {
 }
 
 #[test]
+fn a_junit_file_behind_links_that_the_member_booted_with_is_no_cause() {
+    let scratch = Scratch::new();
+    let old = r#"<testsuite><testcase name="a"><failure message="last week"/></testcase></testsuite>"#;
+    scratch.write("app/build/junit.xml", old).write("other/keep", "");
+    scratch.shell("ln -s build app/near && ln -s /app/near other/far && ln -s ../other/./far/../build app/round");
+    for folder in ["app/near", "other/far", "app/round"] {
+        for (script, cause) in [("true", "no db"), ("sed -i s/last/this/ /app/build/junit.xml", "a: this week")] {
+            let command = json!(["sh", "-c", format!("{script}; echo no db; exit 4")]);
+            let files = format!("files = {{ '/app' = 'app', '/other' = 'other' }}, results = ['/{folder}/junit.xml']");
+            scratch
+                .run(&format!("member = [{{ name = 'm', verdict = true, command = {command}, {files} }}]"), &[])
+                .exits(1);
+            assert_eq!(column(&scratch, &["out"], "message"), json!([format!("m exited with 4: {cause}")]), "{folder}");
+        }
+    }
+}
+
+#[test]
 fn a_junit_file_that_the_member_booted_with_is_no_cause() {
     let scratch = Scratch::new();
     let old = r#"<testsuite><testcase name="a"><failure message="last week"/></testcase></testsuite>"#;
