@@ -176,11 +176,11 @@ impl ResultFolder {
         self.write(PLAN, serde_json::to_string(&PlanFile { version: PLAN_VERSION, plan })? + "\n")
     }
 
-    /// The whole plan of the run, if it is known.
+    /// The whole plan of the run, if it is known. Its own faults do not show that, since it may be a replay of a shrunk run.
     pub fn plan(&self) -> Result<Option<WholePlan>> {
         let path = self.0.join(PLAN);
         let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(self.plan_as_it_ran()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             bytes => bytes.map_err(Failure::bad_path(&path))?,
         };
         match serde_json::from_slice(&bytes).map_err(Failure::bad_path(&path))? {
@@ -189,14 +189,6 @@ impl ResultFolder {
                 Err(Failure::bad_path(&path)(format!("this build cannot read version {version}")))
             }
         }
-    }
-
-    /// For a saved cluster, and for results of 0ff946fc. A finding may have been shrunk, and a branch that ended before
-    /// its fork has only the trunk's episode, under the trunk's name.
-    fn plan_as_it_ran(&self) -> Option<WholePlan> {
-        let ran = results::read_episode(&self.0).ok()?;
-        let is_its_own = self.report().is_none_or(|report| report.name == ran.name);
-        (is_its_own && !self.is_finding()).then(|| WholePlan::of(&ran))
     }
 
     /// A folder that is not whole has none.
