@@ -78,14 +78,15 @@ fn a_branch_of_any_trunk_of_the_new_file_can_still_fail_and_gets_a_folder() {
 }
 
 #[test]
-fn results_with_no_plan_show_a_fix_only_if_their_episode_is_the_whole_plan() {
-    for (fork_at, of_a_fix) in [("12s", "fixed"), ("20s", "no_verdict")] {
+fn results_with_no_plan_never_show_a_fix() {
+    for fork_at in ["12s", "20s"] {
         let farm = Farm::up(1);
         fail(&farm, &format!("fork_at = '{fork_at}'\n{}{}", faults(&[10]), freed_at(25)));
         farm.lockstep(&["shrink", "out/e.freed"]).ok();
+        assert_eq!(conclusion(&farm, "out/e.freed", &["most=99"]), "fixed");
         farm.shell("rm out/e.freed/plan.json shrunk/e.freed/plan.json");
         assert_eq!(conclusion(&farm, "out/e.freed", &[]), "still_fails");
-        assert_eq!(conclusion(&farm, "out/e.freed", &["most=99"]), of_a_fix);
+        assert_eq!(conclusion(&farm, "out/e.freed", &["most=99"]), "no_verdict");
         assert_eq!(conclusion(&farm, "shrunk/e.freed", &["most=99"]), "no_verdict");
     }
 }
