@@ -27,7 +27,7 @@ The cost is that a client which keeps exiting beside a server that was left down
 
 ## What it cannot see
 
-A loop whose every run meets the beginning or end of some fault has no error that counts, so pytest [passes it](bugs/crash-loop-among-frequent-faults-passes.md). Nor is a service looping while it is in a run that is twice as long as its last two, and a recurring run of over a minute keeps it from failing. A loop that has had only two errors by a verdict member's exit passes.
+A service is not looping while it is in a run that is twice as long as its last two, and a recurring run of over a minute keeps it from failing. A loop that has had only two errors by a verdict member's exit passes. That is the stated rule, and no threshold could avoid it: the same two errors begin a sound client's start.
 
 ## What a tester found
 
@@ -47,7 +47,7 @@ The tester was a model that wrote none of the rule. It ran the same files on 0ff
 - Undoing the faults and waiting tells the two apart. It brings back a part of 0ff946fc's experiment, in `services/trial.rs`, but only for the services that have had three errors in a row.
   None of the six scripts gets there. What else the run owed is fixed at the verdict, which replaces 0ff946fc's guess at which members were booted late.
 
-The third was chosen. Its cost is [a false failure](bugs/drawn-loop-of-a-service-that-needs-the-tests-fails.md) that 0ff946fc had too. Stored episodes of format 4 take the same path for any late error, so their failures stay failures.
+The third was chosen. Its cost was [a false failure](bugs/drawn-loop-of-a-service-that-needs-the-tests-fails.md) that 0ff946fc had too. Stored episodes of format 4 take the same path for any late error, so their failures stay failures.
 
 **[Errors that faults excuse are tried too](bugs/crash-loop-among-frequent-faults-passes.md).** To count them would make a run `incomplete` for each sound client that exits once at each of three outages. To wait tells those apart as well.
 
@@ -55,3 +55,26 @@ The third was chosen. Its cost is [a false failure](bugs/drawn-loop-of-a-service
 
 These held: a loop during set-up, a frozen or stopped looper, shutdowns of dependants that are killed, frozen or on other hosts, `stop_signal: SIGKILL`, `init: true`, a stopped first process, and `setup_wait` beside a member that is off.
 A typed file cannot say `version = 4`: the key is refused, and only the heading of a `branch.toml` gives a format.
+
+## What a wait can prove
+
+The wait after the verdict runs in a world with no tests. If the service recovers there, it is sound. If it does not, it is broken or it needs the tests, and 59f76a03 called both a `fail`.
+
+| option, weighed on paper | verdict |
+|---|---|
+| Watch whether it asks for a verdict member | A guess. It may need them through a proxy, a volume, or their silence. |
+| Never fail by the wait | A search would neither shrink nor report a stale lock, its commonest finding. |
+| Fail only a service whose last three errors before the verdict had no drawn fault to explain them | Chosen. By the rule that service is no pass anyway, and a stale lock meets it within a second of its restart. |
+
+Any other service that does not recover is `incomplete`, and not `untried`: a search that had seen only such loops would exit with 0.
+In a sweep of 24 over a stale lock, with two kills or partitions in each, 11 failures became 6 and 5 `incomplete`. A search of 6 s still found and shrank it.
+What is left is a service that needs the tests, and that errs three times after its fault is undone and just before the verdict. That is rightly no pass, but it is called a `fail`.
+
+pytest cannot wait at all, so it counts the errors that faults would excuse. Its cost is that a client which exits at each of three faults must be given time to recover, or `may_crash`.
+A run had a like hole: its wait ended after a minute, so a loop of 100 s with a fault in each run passed. The wait now lasts until that row has ended too.
+
+## The timelines against 0ff946fc's rule
+
+As a throw-away mutation, `Row` was given the rule of 0ff946fc's `recovery.rs`, with its default `limit`. A service that it would still have waited for counted as looping, which favours it.
+`no_steady_loop_is_sound_however_slow_it_is_and_whatever_came_before` failed at its sixth timeline: twelve errors in a row, each after about an hour beside a standing fault, were sound.
+The test of runs that never last a minute passed, as 0ff946fc did catch those.

@@ -14,7 +14,8 @@ impl World {
             let name = &self.plan.names[usize::from(member)];
             format!("{name} had exited with an error, and had not recovered: raise `limit`")
         });
-        let cause = cause_of(self.lives.iter().any(Life::has_met_draw), Cause::Unchecked);
+        // A loop that has outlived its faults may be real, so a draw does not excuse it.
+        let cause = cause_of(self.lives.iter().any(Life::has_met_draw) && !self.doubts_a_loop(), Cause::Unchecked);
         let recovery = untried.or(self.crash_loop()).filter(|_| self.waiver_of_format().is_none());
         of_plan.into_iter().chain(recovery.map(|why| debt(cause, why)))
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-const LOOPING_ERRORS: u32 = 3;
+pub const LOOPING_ERRORS: u32 = 3;
 const LEAST_SOUND_RUN_NS: u64 = 1_000_000_000;
 /// A run that ends a row forgives its errors only once it has lasted this long too.
 const LEAST_CLEARING_RUN_NS: u64 = 60_000_000_000;

@@ -3,7 +3,8 @@
 use super::{
     super::life::{Author, Command, Life, Machine},
     World,
-    crash_loop::{Error, Row, Standing},
+    crash_loop::{Error, LOOPING_ERRORS, Row, Standing},
+    trial::Doubt,
 };
 use lockstep_device::NEVER;
 use lockstep_episode::Action;
@@ -15,6 +16,11 @@ pub struct Errors {
     row: Row,
     /// The same with the errors that a fault excuses.
     whole_row: Row,
+    /// How many of the row's last errors came with no drawn fault in force.
+    #[serde(default)]
+    undrawn: u32,
+    #[serde(default)]
+    pub(super) doubt: Option<Doubt>,
     last_code: i32,
     /// Until a run has lasted this long, the end of a `duration` waits to see whether a loop comes of the last.
     watch_ns: Option<u64>,
@@ -54,6 +60,11 @@ impl Errors {
         self.is_watched() && self.row.standing().max(self.whole_row.standing()) > Standing::Sound
     }
 
+    /// It is looping by errors that no drawn fault can explain.
+    pub fn loops_by_itself(&self) -> bool {
+        self.undrawn.min(self.row.errors()) >= LOOPING_ERRORS
+    }
+
     pub fn stop_watching(&mut self) {
         self.watch_ns = None;
     }
@@ -83,14 +94,23 @@ impl World {
         }
         let is_disturbed = self.faults_in_force().next().is_some() || self.ended_by_signals().next().is_some();
         let is_calm = !is_disturbed && !self.is_setting_up();
-        let Errors { row, whole_row, last_code, watch_ns, .. } = &mut self.services.states[usize::from(member)].errors;
+        let is_drawn = self.faults_in_force().any(|(_, (_, by))| by == Author::Draw)
+            || self.lives.iter().any(|life| matches!(life.command(), Command::Exited { by: Author::Draw, .. }));
+        let Errors { row, whole_row, undrawn, doubt, last_code, watch_ns, .. } =
+            &mut self.services.states[usize::from(member)].errors;
+        let before = row.errors();
         row.note_error(Error { start_ns, end_ns, last_fault_ns: self.services.last_fault_ns, is_calm });
         whole_row.note_error(Error { start_ns, end_ns, last_fault_ns: 0, is_calm: false });
+        *undrawn = if is_drawn { 0 } else { before.min(*undrawn) + (row.errors() - before) };
         // One error says nothing of a loop's pace.
         let pace_ns = if row.errors() > 1 { row.sound_run_ns() } else { 0 };
+        let is_hidden = whole_row.standing() > Standing::Sound && !self.plan.episode.predates(5);
+        let pace_ns = pace_ns.max(if is_hidden { whole_row.sound_run_ns() } else { 0 });
         (*last_code, *watch_ns) = (code, Some(pace_ns.max(self.plan.episode.recovery_ns())));
-        if row.standing() == Standing::Failed {
-            self.fail_for_loops(end_ns);
+        match (row.standing(), &doubt) {
+            (Standing::Failed, None) => self.fail_for_loops(end_ns),
+            (Standing::Failed, Some(_)) => (*doubt, *watch_ns) = (Some(Doubt::Stands), None),
+            _ => {}
         }
     }
 
@@ -104,7 +124,9 @@ impl World {
     fn fail_for_loops(&mut self, now_ns: u64) {
         let plan = self.plan.clone();
         let looping = Vec::from_iter(
-            self.looping().map(|(index, errors)| (index, &plan.episode.members[usize::from(index)], errors.last_code)),
+            self.looping()
+                .filter(|(_, errors)| errors.doubt.is_none())
+                .map(|(index, errors)| (index, &plan.episode.members[usize::from(index)], errors.last_code)),
         );
         let is_looping = |name: &String| looping.iter().any(|(_, spec, _)| spec.name == *name);
         let first = looping.iter().min_by_key(|(_, spec, _)| spec.dependencies().any(|(name, _)| is_looping(name)));
@@ -123,19 +145,26 @@ impl World {
         (0..).zip(self.services.states.iter().map(|state| &state.errors))
     }
 
-    fn looping(&self) -> impl Iterator<Item = (u16, &Errors)> {
+    pub(super) fn looping(&self) -> impl Iterator<Item = (u16, &Errors)> {
         self.errors().filter(|(_, errors)| errors.row.standing() > Standing::Sound)
     }
 
-    /// Why a verdict that came now would be no pass, if a service is looping.
+    /// Why a verdict that came now would be no pass, if a service is looping or may be.
     pub fn crash_loop(&self) -> Option<String> {
-        let (member, Errors { row, last_code, .. }) = self.looping().next()?;
-        Some(format!(
-            "{} keeps exiting with {last_code}, and had done so {} times in a row at the end: \
-            make the run last until it has recovered, or give it `may_crash = true`",
-            self.plan.names[usize::from(member)],
-            row.errors()
-        ))
+        let in_doubt = self.errors().filter(|(_, it)| it.may_be_looping() || it.doubt == Some(Doubt::Stands));
+        let (member, Errors { row, whole_row, last_code, doubt, .. }) = self.looping().chain(in_doubt).next()?;
+        let name = &self.plan.names[usize::from(member)];
+        let count = if row.standing() > Standing::Sound { row.errors() } else { whole_row.errors() };
+        Some(match doubt {
+            None => format!(
+                "{name} keeps exiting with {last_code}, and had done so {count} times in a row at the end: \
+                make the run last until it has recovered, or give it `may_crash = true`"
+            ),
+            Some(_) => format!(
+                "{name} keeps exiting with {last_code}, but only among faults or after the verdict members had ended: \
+                make the run outlast its faults, or give it `may_crash = true` if it needs those members"
+            ),
+        })
     }
 
     /// The end of a `duration` and a [trial](super::trial) wait while there is one. Nothing would boot one that has switched itself off.

@@ -1,6 +1,9 @@
 //! Nobody can declare what a drawn fault does to a service, and a fault in each of its runs excuses all its errors. So a run tries
 //! such a service at its verdict: it undoes the faults, and goes on until the service has recovered or has failed.
 //! What becomes of the others does not count.
+//!
+//! The verdict members have ended by then, and a service may need them. So a trial can clear any service, but fails only one that
+//! was looping by itself while they ran.
 
 use super::{
     super::{life::Life, verdict::Failure},
@@ -18,6 +21,14 @@ pub struct Trial {
     pub debts: Vec<Claim>,
 }
 
+/// The state of a service that a trial can only clear.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    Open,
+    /// It has gone on looping.
+    Stands,
+}
+
 impl Trial {
     pub fn is_possible(&self) -> bool {
         self.debts.iter().all(|debt| debt.culprit.is_none())
@@ -29,6 +40,12 @@ impl World {
         self.services.trial.as_ref()
     }
 
+    /// Whether a trial has neither cleared nor failed some service.
+    pub(in super::super) fn doubts_a_loop(&self) -> bool {
+        let is_open = |it: &Errors| it.doubt == Some(Doubt::Stands) || it.doubt.is_some() && it.is_watched();
+        self.services.states.iter().any(|state| is_open(&state.errors))
+    }
+
     /// Format 4 tried every service that had exited with an error of late, whatever the faults were.
     fn tries_every_error(&self) -> bool {
         self.plan.episode.upgraded_from == Some(4)
@@ -38,7 +55,7 @@ impl World {
     pub(in super::super) fn awaits_trial(&self) -> bool {
         let is_in_doubt = || {
             self.services.states.iter().any(|state| state.errors.may_be_looping())
-                && (self.crash_loop().is_none() || self.lives.iter().any(Life::has_met_draw))
+                && (self.looping().next().is_none() || self.lives.iter().any(Life::has_met_draw))
                 && !self.plan.episode.predates(4)
         };
         self.first_unrecovered().is_some() && (self.trial().is_some() || self.tries_every_error() || is_in_doubt())
@@ -51,8 +68,13 @@ impl World {
         {
             self.services.trial = Some(Trial { debts: self.debts_of_plan(done_ns) });
             if !self.tries_every_error() {
-                let all = self.services.states.iter_mut().map(|state| &mut state.errors);
-                all.filter(|errors| !errors.may_be_looping()).for_each(Errors::stop_watching);
+                for errors in self.services.states.iter_mut().map(|state| &mut state.errors) {
+                    if !errors.may_be_looping() {
+                        errors.stop_watching();
+                    } else if !errors.loops_by_itself() {
+                        errors.doubt = Some(Doubt::Open);
+                    }
+                }
             }
             self.services.quiet.extend_to(NEVER);
         }
@@ -65,7 +87,10 @@ impl World {
 
     /// The end of the tests, or the undoing of their faults, may well end the others.
     pub(in super::super) fn is_left_behind(&self, Failure { at_ns, member, cause, .. }: &Failure) -> bool {
-        *cause == Cause::Exited && self.has_left_behind(*member) && self.verdict_ns().is_some_and(|ns| ns < *at_ns)
+        let is_in_doubt = || self.services.states.get(usize::from(*member)).is_some_and(|it| it.errors.doubt.is_some());
+        *cause == Cause::Exited
+            && (self.has_left_behind(*member) || is_in_doubt())
+            && self.verdict_ns().is_some_and(|ns| ns < *at_ns)
     }
 
     /// A trial starts no verdict member again.
