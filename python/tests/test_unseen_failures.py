@@ -416,21 +416,39 @@ def test_no_later_fault_and_no_teardown_counts_against_a_service_that_has_restar
     pytester.runpytest_subprocess().assert_outcomes(passed=3)
 
 
-def test_two_slow_errors_under_a_standing_fault_are_no_crash_loop(pytester: pytest.Pytester) -> None:
+def test_a_slow_loop_counts_from_its_third_error_even_under_a_fault(pytester: pytest.Pytester) -> None:
     write_service(pytester, "sleep 110; exit 1")
     pytester.makefile(".toml", e="compose = 'c.yaml'\nduration = '30m'")
     pytester.makepyfile("""
         import pytest
 
         @pytest.mark.episode("e.toml", images="images", until=5)
-        @pytest.mark.parametrize("seconds", [360, 470])
+        @pytest.mark.parametrize("seconds", [250, 360, 470])
         def test_it(cluster, seconds):
             cluster.throttle("db", by=2)
             cluster.advance(seconds - 5)
     """)
     result = pytester.runpytest_subprocess()
+    result.assert_outcomes(passed=1, failed=2)
+    result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*", "FAILED*360*", "FAILED*470*"])
+
+
+def test_errors_count_though_a_fault_came_in_each_run(pytester: pytest.Pytester) -> None:
+    write_service(pytester, "sleep 12; [ $(cut -d. -f1 /proc/uptime) -gt 60 ] && sleep 1d; exit 3")
+    pytester.makepyfile("""
+        import pytest
+
+        @pytest.mark.episode("c.yaml", images="images", until=1)
+        @pytest.mark.parametrize("seconds", [1, 60])
+        def test_it(cluster, seconds):
+            for round in range(5):
+                cluster.throttle("db", by=2 + round)
+                cluster.advance(10)
+            cluster.advance(seconds)
+    """)
+    result = pytester.runpytest_subprocess()
     result.assert_outcomes(passed=1, failed=1)
-    result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*", "FAILED*470*"])
+    result.stdout.fnmatch_lines(["*did not pass: db keeps exiting*", "FAILED*test_it?1?*"])
 
 
 def test_a_signal_to_a_verdict_member_must_be_expected(pytester: pytest.Pytester) -> None:

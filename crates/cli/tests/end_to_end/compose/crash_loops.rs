@@ -23,7 +23,17 @@ fn a_slow_loop_is_no_pass_beside_a_standing_fault_and_fails_without_one() {
         .ends(JUDGED, "fail", "app keeps exiting with 2")
         .ends(&with_faults(link), "incomplete", "`may_crash = true`")
         .ends(&with_faults("{at = '1s', kill = 'db'}"), "incomplete", "app keeps exiting with 2")
-        .ends(&with_faults("{at = '1s', kill = 'db', drawn = true}"), "fail", "app keeps exiting with 2");
+        .ends(&with_faults("{at = '1s', kill = 'db', drawn = true}"), "incomplete", "app keeps exiting with 2")
+        .ends(
+            &with_faults("{at = '1s', kill = 'db', drawn = true}, {at = '1400s', restart = 'db', drawn = true}"),
+            "incomplete",
+            "make the run outlast its faults",
+        )
+        .ends(
+            &with_faults(&format!("{link}, {{at = '1s', relaunch = 'db', drawn = true}}")),
+            "fail",
+            "app keeps exiting with 2",
+        );
 }
 
 #[test]
@@ -97,7 +107,28 @@ fn a_stored_episode_still_fails_for_a_loop_that_had_only_begun_at_its_verdict() 
 #[test]
 fn errors_that_faults_excuse_are_tried_at_the_verdict() {
     let faults = with_faults(&String::from_iter((1..7).map(|it| format!("{{at = '{it}0s', relaunch = 'db'}},"))));
-    app_and_tests("sleep 12; exit 2", "sleep 65").ends(&faults, "fail", "app keeps exiting with 2");
+    app_and_tests("sleep 12; exit 2", "sleep 65").ends(&faults, "incomplete", "app keeps exiting with 2");
+    app_and_tests("sleep 12; exit 2", "sleep 300").ends(&faults, "fail", "app keeps exiting with 2");
     let scratch = app_and_tests("sleep 12; [ $(cut -d. -f1 /proc/uptime) -lt 65 ] && exit 2; sleep 1d", "sleep 65");
     scratch.ends(&faults, "pass", "");
+}
+
+#[test]
+fn a_loop_that_the_end_of_the_tests_could_explain_is_no_failure() {
+    let worker = "sleep 1; while timeout 1 wget -qO/dev/null tests/hostname; do sleep 1; done; exit 1";
+    let cut = "{at = '5s', partition = [['app'], ['tests']], drawn = true}";
+    app_and_tests(worker, "httpd -h /etc; sleep 40")
+        .ends(&with_faults(cut), "incomplete", "`may_crash = true` if it needs those members")
+        .ends(&format!("{}\nservice.app.may_crash = true", with_faults(cut)), "pass", "")
+        .ends(&with_faults(&format!("{cut}, {{at = '15s', heal = true, drawn = true}}")), "pass", "");
+    let (app, tests) =
+        (service(worker, json!({"restart": "on-failure:20"})), service("httpd -h /etc; sleep 40", json!({})));
+    project(json!({"app": app, "tests": tests}), &[]).ends(&with_faults(cut), "incomplete", "app keeps exiting with 1");
+}
+
+#[test]
+fn a_slow_loop_with_a_fault_in_each_run_is_no_pass() {
+    let faults =
+        with_faults(&String::from_iter([10, 110, 210, 310].map(|it| format!("{{at = '{it}s', relaunch = 'db'}},"))));
+    app_and_tests("sleep 100; exit 2", "sleep 380").ends(&faults, "incomplete", "app keeps exiting with 2");
 }
