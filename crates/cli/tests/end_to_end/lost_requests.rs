@@ -205,3 +205,18 @@ fn a_followed_log_outlasts_a_silent_host() {
     assert!(follow.0.wait().unwrap().success(), "{}", nodes.read("errors"));
     assert_eq!(nodes.read("lines"), "begun\nended\n");
 }
+
+#[test]
+fn a_command_that_must_not_act_twice_says_that_it_may_have_acted() {
+    let nodes = &Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+    for args in [&["fault", id.trim(), "kill", "m"][..], &["token", "create", "--team", "ci"]] {
+        let (url, counts) = lossy_proxy(nodes);
+        let output = hasty(nodes, args).env("LOCKSTEP_SERVER", url).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(3) && said.contains("may have taken effect"), "{args:?}: {output:?}");
+        assert!(counts.lock().unwrap().iter().all(|(line, count)| !line.starts_with("POST") || *count == 1));
+    }
+}

@@ -237,7 +237,9 @@ impl Client {
             if !never_left || left == 0 {
                 let so_far =
                     if self.answered.load(Ordering::Relaxed) { "" } else { "; no controller has answered yet" };
-                return Err(error.kind.because(format!("cannot reach the farm: {error}{so_far}")));
+                let may_have_acted = !never_left && request().build().is_ok_and(|it| !it.method().is_safe());
+                let doubt = if may_have_acted { "; the request may have taken effect" } else { "" };
+                return Err(error.kind.because(format!("cannot reach the farm: {error}{so_far}{doubt}")));
             }
         }
     }
