@@ -153,7 +153,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [copy-between-processes-fails-whole](copy-between-processes-fails-whole.md) | A copy between processes failed whole at a bad page | mended |
 | [copy-misses-a-waiting-services-mounts](copy-misses-a-waiting-services-mounts.md) | `cp` and `results` missed a waiting service's mounts | mended |
 | [copy-of-a-replay-stalls-above-memory-high](copy-of-a-replay-stalls-above-memory-high.md) | A copy of a replay stalled above `memory.high` | mended |
-| [copy-that-kills-a-holder-of-memory-files-is-killed-too](copy-that-kills-a-holder-of-memory-files-is-killed-too.md) | A copy that kills a holder of memory files is killed too | open |
+| [copy-that-kills-a-holder-of-memory-files-is-killed-too](copy-that-kills-a-holder-of-memory-files-is-killed-too.md) | A copy that kills a holder of memory files is killed too | mended |
 | [core-changes-the-run](core-changes-the-run.md) | `core` changed the run | mended |
 | [core-that-does-not-fit-destroys-its-cluster](core-that-does-not-fit-destroys-its-cluster.md) | A core that did not fit destroyed its cluster | mended |
 | [cork-stalls-a-writer-with-a-small-buffer](cork-stalls-a-writer-with-a-small-buffer.md) | A corked writer with a small buffer stalls each time that it fills | mended |
@@ -179,7 +179,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | mended |
 | [crash-in-a-fork-and-a-late-mount-stop-the-controller](crash-in-a-fork-and-a-late-mount-stop-the-controller.md) | A crash in a fork, and then a late mount, stop the controller | mended |
 | [crash-in-recovery-is-excused-by-the-signal](crash-in-recovery-is-excused-by-the-signal.md) | A second server's own death was excused by the first one's signal | mended |
-| [crash-loop-among-frequent-faults-passes](crash-loop-among-frequent-faults-passes.md) | A crash loop among frequent faults passes | open |
+| [crash-loop-among-frequent-faults-passes](crash-loop-among-frequent-faults-passes.md) | A crash loop among frequent faults passes | mended |
 | [crash-loop-passes-a-search](crash-loop-passes-a-search.md) | A crash loop passed a search | mended |
 | [crash-loop-passes-a-short-pytest-test](crash-loop-passes-a-short-pytest-test.md) | A crash loop passed a short pytest test | mended |
 | [crash-loop-with-uneven-runs-passes](crash-loop-with-uneven-runs-passes.md) | A crash loop with uneven runs passes | mended |
@@ -227,7 +227,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drawn-crash-is-never-undone-after-a-watchdog](drawn-crash-is-never-undone-after-a-watchdog.md) | A drawn `crash` was never undone after a watchdog | mended |
 | [drawn-kill-cuts-short-the-files-reboot](drawn-kill-cuts-short-the-files-reboot.md) | A drawn `kill` cut the file's `reboot` short | mended |
 | [drawn-kill-makes-a-drivers-shutdown-fail-the-sweep](drawn-kill-makes-a-drivers-shutdown-fail-the-sweep.md) | A drawn kill made a driver's `shutdown` fail a sound sweep | mended |
-| [drawn-loop-of-a-service-that-needs-the-tests-fails](drawn-loop-of-a-service-that-needs-the-tests-fails.md) | A drawn loop of a service that needs the tests fails | open |
+| [drawn-loop-of-a-service-that-needs-the-tests-fails](drawn-loop-of-a-service-that-needs-the-tests-fails.md) | A drawn loop of a service that needs the tests fails | mended |
 | [drawn-reboot-that-did-nothing-counts-as-passed](drawn-reboot-that-did-nothing-counts-as-passed.md) | A drawn `reboot` that did nothing counted as passed | mended |
 | [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | mended |
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | mended |
@@ -660,7 +660,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-data-lost-by-late-close-or-rename](old-data-lost-by-late-close-or-rename.md) | A close, rename or removal kept data unsafe past 40 s | mended |
 | [old-drivers-partitions-add-up-after-the-upgrade](old-drivers-partitions-add-up-after-the-upgrade.md) | A stored driver's partitions added up after the upgrade | mended |
 | [old-etcd-before-late-mount-splits-the-log](old-etcd-before-late-mount-splits-the-log.md) | An old etcd and a late mount together gave the log two histories | mended |
-| [old-junit-file-behind-a-link-is-the-cause](old-junit-file-behind-a-link-is-the-cause.md) | An old JUnit file behind a link is the cause | open |
+| [old-junit-file-behind-a-link-is-the-cause](old-junit-file-behind-a-link-is-the-cause.md) | An old JUnit file behind a link is the cause | mended |
 | [old-search-has-no-conclusion](old-search-has-no-conclusion.md) | A search that ended under 9b1f49ad had no conclusion | mended |
 | [old-shelf-keeps-rewritten-links](old-shelf-keeps-rewritten-links.md) | The shelf of 82a61bc went on giving archives with rewritten links | mended |
 | [old-store-that-took-work-after-a-move-serves-on](old-store-that-took-work-after-a-move-serves-on.md) | A moved farm's old store serves on once it has taken work | mended |
@@ -989,7 +989,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-says-fixed-when-shrink-dropped-the-drawn-faults](retry-says-fixed-when-shrink-dropped-the-drawn-faults.md) | `retry` says `fixed` when `shrink` has dropped the drawn faults | mended |
 | [retry-says-fixed-when-shrink-dropped-the-written-fault](retry-says-fixed-when-shrink-dropped-the-written-fault.md) | `retry` said `fixed` when `shrink` had dropped the file's own fault | mended |
 | [retry-shifts-a-fault-before-its-sweeps-gap](retry-shifts-a-fault-before-its-sweeps-gap.md) | `retry` shifted a fault before its sweep's `gap` | mended |
-| [retry-takes-an-earlier-releases-replay-for-a-whole-plan](retry-takes-an-earlier-releases-replay-for-a-whole-plan.md) | `retry` takes a replay of 0ff946fc for a whole plan | open |
+| [retry-takes-an-earlier-releases-replay-for-a-whole-plan](retry-takes-an-earlier-releases-replay-for-a-whole-plan.md) | `retry` takes a replay of 0ff946fc for a whole plan | mended |
 | [retry-tears-a-zones-fault-across-zones](retry-tears-a-zones-fault-across-zones.md) | `retry` tore a zone's fault across zones | mended |
 | [retry-tries-only-the-first-branches](retry-tries-only-the-first-branches.md) | `retry` tried only the first branches | mended |
 | [retry-turns-its-fault-on-a-replica-and-says-fixed](retry-turns-its-fault-on-a-replica-and-says-fixed.md) | `retry` turned its fault on a replica, and said `fixed` | mended |
@@ -1033,7 +1033,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [save-or-drain-of-a-full-host-fails-a-paused-cluster](save-or-drain-of-a-full-host-fails-a-paused-cluster.md) | `save` or `drain` of a full host failed a paused cluster | mended |
 | [saving-a-private-mapping-kills-forked-workers](saving-a-private-mapping-kills-forked-workers.md) | Saving a private mapping to its file got forked workers killed for memory | narrowed |
 | [saving-a-scattered-private-mapping-kills-forked-workers](saving-a-scattered-private-mapping-kills-forked-workers.md) | Saving a scattered private mapping got forked workers killed for memory | mended |
-| [scattered-shared-memory-is-slow](scattered-shared-memory-is-slow.md) | Scattered shared memory is slow | open |
+| [scattered-shared-memory-is-slow](scattered-shared-memory-is-slow.md) | Scattered shared memory is slow | mended |
 | [scattered-stores-slow-every-fork](scattered-stores-slow-every-fork.md) | Scattered stores to a mapped file slowed every `fork` | mended |
 | [scripts-shutdown-on-hup-is-incomplete](scripts-shutdown-on-hup-is-incomplete.md) | A script's shutdown on `HUP` was `incomplete` | mended |
 | [sdk-output-by-its-other-name-drops-every-assertion](sdk-output-by-its-other-name-drops-every-assertion.md) | Another name for the file of assertions turned them all off | mended |
@@ -1268,6 +1268,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [tmpfs-file-counts-against-the-group-that-began-it](tmpfs-file-counts-against-the-group-that-began-it.md) | A tmpfs file counts against the group that began it | mended |
 | [tmpfs-outlasts-a-restart-of-its-service](tmpfs-outlasts-a-restart-of-its-service.md) | A tmpfs outlasted a restart of its service | mended |
+| [tmpfs-takes-a-range-of-zeroes](tmpfs-takes-a-range-of-zeroes.md) | A tmpfs takes `FALLOC_FL_ZERO_RANGE` | mended |
 | [todo-test-of-node-is-a-failure](todo-test-of-node-is-a-failure.md) | A todo test of Node.js was a failure | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | mended |
