@@ -50,7 +50,7 @@ impl Registry {
             manifest
         });
         store("index.v1+json", json!({"manifests": manifests}));
-        scratch.shell("mv blob tag");
+        scratch.shell("mv blob tag; sha256sum tag > tag.sum");
 
         let (listener, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), scratch.path(""));
         let address = listener.local_addr().unwrap();
@@ -58,14 +58,17 @@ impl Registry {
             for mut stream in listener.incoming().flatten() {
                 let mut reader = BufReader::new(&stream);
                 // The client tries TLS first.
-                if reader.fill_buf().is_ok_and(|start| start.starts_with(b"G")) {
+                if reader.fill_buf().is_ok_and(|start| start.starts_with(b"G") || start.starts_with(b"H")) {
                     let head = Vec::from_iter(reader.lines().map_while(Result::ok).take_while(|line| !line.is_empty()))
                         .join("\n");
                     let name = head.split(' ').nth(1).unwrap().rsplit('/').next().unwrap();
                     let (code, body) =
                         (refusal(&head).unwrap_or(200), std::fs::read(folder.join(name)).unwrap_or_default());
+                    let sum = (code == 200).then(|| std::fs::read_to_string(folder.join(format!("{name}.sum"))).ok());
+                    let sum = sum.flatten().map(|sum| format!("Docker-Content-Digest: sha256:{sum:.64}\r\n"));
+                    let (sum, body) = (sum.unwrap_or_default(), if head.starts_with('H') { Vec::new() } else { body });
                     let head = format!(
-                        "HTTP/1.0 {code} -\r\nWWW-Authenticate: Basic realm=\"test\"\r\nContent-Length: {}\r\n\r\n",
+                        "HTTP/1.0 {code} -\r\n{sum}WWW-Authenticate: Basic realm=\"test\"\r\nContent-Length: {}\r\n\r\n",
                         body.len()
                     );
                     let _ = stream.write_all(&[head.into_bytes(), body].concat());
