@@ -151,3 +151,22 @@ fn an_agent_that_could_start_no_guest_does_not_join() {
     let printed = Scratch::new().shell(&format!("timeout 120 prlimit --nofile=200 {agent} 2>&1 || echo $?"));
     assert!(printed.contains("limit on open files") && printed.ends_with("\n3\n"), "{printed}");
 }
+
+#[test]
+fn a_controller_with_no_certificates_of_authorities_names_their_package() {
+    let mut scratch = Scratch::new();
+    let (_reserved, endpoint) = crate::support::nodes::reserve_port(std::net::Ipv4Addr::LOCALHOST);
+    scratch.write("none/empty.pem", "");
+    for (name, value) in [
+        ("SSL_CERT_FILE", "none/empty.pem"),
+        ("SSL_CERT_DIR", "none"),
+        ("AWS_ENDPOINT", &format!("https://{endpoint}")),
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+        ("LOCKSTEP_TOKEN", "a-token-that-is-long-enough-for-a-farm"),
+    ] {
+        scratch.set_env(name, value);
+    }
+    let refused = scratch.lockstep(&["controller", "--objects", "s3://farm", "--listen", "127.0.0.1:0"]).exits(2);
+    assert!(refused.stderr.contains("install ca-certificates"), "{}", refused.stderr);
+}

@@ -23,9 +23,21 @@ pub fn open(location: &str) -> Result<(impl ObjectStore, Option<Arc<dyn Signer>>
     let retry = RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() };
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
     let can_sign = can_sign(&builder);
-    let store = builder.with_http_connector(Connector).build().map_err(|error| ErrorKind::BadInput.because(error))?;
+    let store =
+        builder.with_http_connector(Connector).build().map_err(|error| ErrorKind::BadInput.because(explain(&error)))?;
     let signer = can_sign.then(|| Arc::new(PrefixStore::new(store.clone(), prefix)) as _);
     Ok((PrefixStore::new(store, prefix), signer))
+}
+
+/// The library's own message leaves the cause out.
+fn explain(error: &dyn std::error::Error) -> String {
+    let cause = std::iter::successors(error.source(), |cause| (*cause).source()).last().map(ToString::to_string);
+    match cause {
+        Some(cause) if cause.contains("CA certificates") => {
+            format!("cannot use S3: {cause}\n help: install ca-certificates, or name a bundle in SSL_CERT_FILE")
+        }
+        _ => error.to_string(),
+    }
 }
 
 /// A signed URL needs credentials, and would not ask for the encryption that the controller's own requests do.
