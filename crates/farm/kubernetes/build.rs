@@ -4,7 +4,7 @@
 mod static_program;
 
 fn main() {
-    for source in ["../../guest/netpol", "../../guest/node", "../../guest/node-plan"] {
+    for source in ["../../guest/netpol", "../../guest/node", "../../guest/node-plan", "../../guest/stand-ins"] {
         println!("cargo::rerun-if-changed={source}");
     }
     static_program::build("lockstep-node");

@@ -26,8 +26,9 @@ impl Images {
         let _ = lockstep_api::tls::provider().install_default();
         for episode in episodes {
             let resolve = async {
+                supplier.build_images(episode, &mut images)?;
                 supplier.give_node_images(episode)?;
-                images.resolve(episode, |name| eprintln!("Pulling {name}")).await?;
+                images.resolve(episode, |news| eprintln!("{news}")).await?;
                 supplier.give_files(episode, &mut images).await?;
                 suites.give_files(episode)
             };

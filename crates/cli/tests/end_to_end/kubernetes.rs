@@ -1,5 +1,7 @@
 //! The Kubernetes examples, whose drivers check each step against Kubernetes' default timers.
 
+mod kind_suites;
+
 use crate::support::{FOUR_HOSTS, Scratch, repository};
 
 /// Runs an example with these branches, forked once its pods run, or as it is if there are none.

@@ -33,9 +33,9 @@ pub use fault::{
     Throttle, Wipe,
 };
 pub use file::{
-    ComposeProject, ComposeReader, ComposeServices, FaultError, FileError, GivenTest, InstallAction, InstallStep,
-    Kubernetes, KubernetesMembers, KubernetesReader, Loader, Programs, included_parts, is_compose_file, is_other_toml,
-    json_schema, load, parse,
+    ComposeProject, ComposeReader, ComposeServices, FaultError, FileError, GivenTest, ImageBuild, InstallAction,
+    InstallStep, Kubernetes, KubernetesMembers, KubernetesReader, Loader, Programs, included_parts, is_compose_file,
+    is_other_toml, json_schema, load, parse,
 };
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,

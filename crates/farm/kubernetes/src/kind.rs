@@ -9,7 +9,7 @@ use crate::{
 };
 use lockstep_episode::{GuestFile, Invalid, Kubernetes, Source, plain_path};
 use lockstep_node_plan::Software;
-use serde::{Deserialize, de::IgnoredAny};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use std::{
     collections::BTreeMap,
     fs,
@@ -18,7 +18,7 @@ use std::{
 
 pub const PROXY_MODES: [&str; 2] = ["iptables", "nftables"];
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
     #[default]
@@ -169,7 +169,7 @@ impl Layout {
         let subnets = |v4: &str, v6: &str| if is_dual_stack { format!("{v4},{v6}") } else { v4.to_owned() };
         Ok(Self {
             is_dual_stack,
-            name: name.unwrap_or("kind".into()),
+            name: asked.name.clone().or(name).unwrap_or("kind".into()),
             nodes: nodes.into_iter().map(|node| node.resolve(&common, asked)).collect::<Result<_, _>>()?,
             pod_subnet: networking.pod_subnet.unwrap_or(subnets("10.244.0.0/16", "fd00:10:244::/56")),
             service_subnet: networking.service_subnet.unwrap_or(subnets("10.96.0.0/16", "fd00:10:96::/112")),

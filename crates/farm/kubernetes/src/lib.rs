@@ -3,9 +3,12 @@
 //! [`expand`] only reads the user's files. Each member that it makes runs `lockstep-node` with a plan, and a [`Supplier`]
 //! later gives it that program, its image and whatever else the plan needs.
 
+mod building;
+mod fetching;
 mod kind;
 mod kubeadm;
 mod node_image;
+mod outside;
 mod patches;
 mod software;
 mod steps;
@@ -18,7 +21,8 @@ pub use supply::Supplier;
 
 use kind::{Layout, Role};
 use lockstep_episode::{Invalid, Kubernetes, KubernetesMembers, Member, Step, limits::MAX_MEMBERS, member_address};
-use lockstep_node_plan::{self as plan, API_PORT, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
+use lockstep_node_plan::{self as plan, API_PORT, Action, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
+use lockstep_stand_ins::whole_name;
 use lockstep_suite::{cache, staging};
 use std::{collections::BTreeMap, net::SocketAddrV4};
 
@@ -71,10 +75,16 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
         ports.extend(node.ports.iter().map(|(outer, inner)| (*outer, SocketAddrV4::new(address(index), *inner))));
     }
     let (mut test, install) = steps::lay_out(asked)?;
+    let outside = outside::describe(asked, &layout, nodes.iter().chain(&balancer).map(|it| it.name.clone()).collect())?;
+    outside::trust_urls(&outside, &mut test);
     let awaited = nodes.iter().filter(|node| node.start_ns == 0).map(|node| node.name.clone());
-    let mut test_plan = plan::Test { nodes: awaited.collect(), step: None, ports };
-    for (Step { machine, is_kept }, step) in install {
-        let plan = Plan::Test(cluster.clone(), plan::Test { step: Some(step), ..test_plan.clone() });
+    let mut test_plan = plan::Test { nodes: awaited.collect(), step: None, ports, outside: outside.into() };
+    for (Step { mut machine, is_kept }, step) in install {
+        // Any other step is kept whatever the episode builds or fetches.
+        let looks_outside = matches!(step.action, Action::Run(_) | Action::Apply { is_kustomization: true, .. });
+        let outside = if looks_outside { test_plan.outside.clone() } else { Box::default() };
+        outside::trust_urls(&outside, &mut machine);
+        let plan = Plan::Test(cluster.clone(), plan::Test { step: Some(step), outside, ..test_plan.clone() });
         test.steps.push(Step { machine: with_plan((machine, plan)), is_kept });
         test_plan.nodes.clear();
     }
@@ -152,5 +162,13 @@ fn named_nodes(asked: &Kubernetes, layout: &Layout) -> Result<Vec<Member>, Inval
 }
 
 fn image_names(asked: &Kubernetes) -> Result<Vec<String>, Invalid> {
-    asked.images.iter().map(|name| software::image("images", name).map(|_| name.clone())).collect()
+    let built = asked.builds.iter().flat_map(|build| &build.images);
+    let is_plain = |name: &&String| built.clone().all(|it| whole_name(it) != whole_name(name));
+    let names = asked
+        .images
+        .iter()
+        .filter(is_plain)
+        .map(|name| ("images", name))
+        .chain(built.clone().map(|name| ("build", name)));
+    names.map(|(key, name)| software::image(key, name).map(|_| name.clone())).collect()
 }

@@ -1,17 +1,19 @@
 //! Gives the members of a cluster what their plans need. Those of an episode that was spelled out have it all already.
 
 use crate::{
-    NODE_IMAGE,
+    NODE_IMAGE, building,
     cache::{Cache, about, fixed_time},
-    node_image, plan_of, staging,
+    fetching, node_image, plan_of, staging,
 };
 use lockstep_episode::{Episode, GuestFile, Member, Source};
 use lockstep_node_plan::{
-    PROGRAM, Plan, RELEASED_PROGRAMS, RELEASES, Software, archive_path, manifests_path, system_image_path,
+    BUILDS_PATH, Build, Outside, PROGRAM, Plan, RELEASED_PROGRAMS, RELEASES, Software, archive_path, manifests_path,
+    system_image_path, url_path,
 };
 use lockstep_oci::Images;
+use lockstep_stand_ins::whole_name;
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     fs::{self, File, Permissions},
     io,
     os::unix::fs::{MetadataExt, PermissionsExt},
@@ -32,6 +34,8 @@ pub struct Supplier<'a> {
     left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>,
     tell: &'a dyn Fn(&str),
     staged: HashMap<(PathBuf, bool), PathBuf>,
+    /// The builds that have run for this command, which episodes may share.
+    built: Vec<(Build, building::Outcome)>,
 }
 
 fn lacks(member: &Member, path: &str) -> bool {
@@ -62,7 +66,7 @@ impl<'a> Supplier<'a> {
     pub fn new(cache: PathBuf, left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>, tell: &'a dyn Fn(&str)) -> Self {
         let lasting = Cache { folder: cache.join("images"), most_idle: Duration::from_hours(30 * 24) };
         let copies = Cache { folder: cache.join("copies"), most_idle: Duration::from_hours(1) };
-        Self { lasting, copies, left_out, tell, staged: HashMap::new() }
+        Self { lasting, copies, left_out, tell, staged: HashMap::new(), built: Vec::new() }
     }
 
     /// Builds those that the cache lacks. It must come before other images are looked for by their names.
@@ -97,6 +101,43 @@ impl<'a> Supplier<'a> {
         Ok(())
     }
 
+    /// Runs the episode's `build` commands. It must come before images are looked for, and before the project is copied.
+    pub fn build_images(&mut self, episode: &Episode, images: &mut Images) -> io::Result<()> {
+        for member in episode.members.iter().filter(|member| lacks(member, PROGRAM)) {
+            let Some(Plan::Test(_, test)) = plan_of(member) else { continue };
+            for build in test.outside.builds {
+                if self.outcome(&build).is_none() {
+                    (self.tell)(&format!("Building {} with `{}`", build.images.join(", "), build.run.join(" ")));
+                    self.built.push((build.clone(), building::run(&build, &self.copies)?));
+                }
+                let archives = self.outcome(&build).into_iter().flat_map(|outcome| &outcome.archives);
+                build.images.iter().zip(archives).try_for_each(|(name, folder)| images.take_from(name, folder))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn outcome(&self, build: &Build) -> Option<&building::Outcome> {
+        self.built.iter().find(|(it, _)| it == build).map(|(_, outcome)| outcome)
+    }
+
+    async fn give_outside(&self, test: &mut Member, outside: &Outside) -> io::Result<()> {
+        for (nth, url) in outside.urls.iter().enumerate() {
+            give(test, &url_path(nth), fetching::fetch(url, &self.lasting, self.tell).await?);
+        }
+        if let Some(folder) = test.working_dir.as_ref().map(Path::new).filter(|_| !outside.builds.is_empty()) {
+            let mut recipes = BTreeMap::new();
+            for build in &outside.builds {
+                let ran = self.outcome(build).into_iter().flat_map(|outcome| outcome.recipes.clone());
+                recipes.extend(ran.filter(|(name, _)| build.images.iter().any(|it| whole_name(it) == *name)));
+            }
+            let files = staging::list(folder, true, (self.left_out)(folder))?;
+            let text = serde_json::to_vec(&building::with_sources(recipes, &files)?)?;
+            give(test, BUILDS_PATH, self.copies.file(&text, 0o644)?);
+        }
+        Ok(())
+    }
+
     /// Every member must have its image by now.
     pub async fn give_files(&mut self, episode: &mut Episode, images: &mut Images) -> io::Result<()> {
         let node_image = episode.members.first().and_then(|node| node.image.clone());
@@ -114,8 +155,9 @@ impl<'a> Supplier<'a> {
                         }
                     }
                 }
-                Some(Plan::Test(..)) => {
+                Some(Plan::Test(_, test)) => {
                     self.stage_files(member)?;
+                    self.give_outside(member, &test.outside).await?;
                     if let Some(Source::Local(image)) = &node_image {
                         self.give_tools(member, image).map_err(about("the nodes' image"))?;
                     }
@@ -127,7 +169,7 @@ impl<'a> Supplier<'a> {
     }
 
     async fn archive(&self, name: &str, images: &mut Images) -> io::Result<PathBuf> {
-        let path = images.path_of(name, |name| (self.tell)(&format!("Pulling {name}"))).await?;
+        let path = images.path_of(name, self.tell).await?;
         if path.is_dir() {
             let (path, help) = (path.display(), "put an archive there, as `docker save` writes");
             return Err(io::Error::other(format!(

@@ -288,3 +288,40 @@ fn patches_for_containerd_may_only_say_where_registries_are() {
         "nodes: [{ extraMounts: [{ hostPath: crds, containerPath: /etc/containerd/certs.d, readOnly: true }] }]";
     assert!(of_kind_file(mounted).unwrap_err().message.contains("to configure containerd"));
 }
+
+#[test]
+fn kind_takes_the_cluster_that_the_table_and_its_file_describe_together() {
+    let keys = "name = 'e2e'\nconfig = 'kind.yaml'\nworkers = 1\nip_family = 'dual'\nproxy_mode = 'nftables'";
+    let (episode, _) =
+        load_with(&format!("[kubernetes]\n{keys}\n{TEST}"), "name: other\nfeatureGates: { A: true }").unwrap();
+    let outside = test_of(&episode).1.outside;
+    assert_eq!(outside.machines, ["e2e-control-plane", "e2e-worker"]);
+    let parts = [
+        "nodes: [{ role: control-plane }, { role: worker }]",
+        "networking: { ipFamily: dual, kubeProxyMode: nftables }",
+        "featureGates: { A: true }",
+    ];
+    for left_out in 0..=parts.len() {
+        let kept = Vec::from_iter(parts.iter().enumerate().filter(|(nth, _)| *nth != left_out).map(|(_, part)| *part));
+        let asked = serde_saphyr::from_str(&format!("{KIND}{}", kept.join("\n"))).unwrap();
+        assert_eq!(lockstep_stand_ins::kind::check_config(&outside, &asked).is_ok(), left_out == parts.len());
+    }
+}
+
+#[test]
+fn builds_and_urls_that_cannot_work_are_refused_by_name() {
+    for (keys, cause) in [
+        ("build = [{ image = 'a', run = [] }]", "needs an image and a command"),
+        ("build = [{ image = 'A B', run = ['make'] }]", "`A B` is no name"),
+        ("build = [{ image = ['a', 'docker.io/a:latest'], run = ['make'] }]", "built twice"),
+        ("urls = ['files.example/a']", "is no URL"),
+        ("urls = ['ftp://files.example/a']", "cannot be served"),
+        ("urls = ['https://192.0.2.1/a']", "cannot be served"),
+        ("urls = ['https://me:secret@files.example/a']", "has a login"),
+        ("urls = ['https://files.example/a', 'http://files.example:443/b']", "both http and https"),
+        ("name = 'my cluster'", "my cluster"),
+    ] {
+        let refusal = load_with(&format!("[kubernetes]\n{keys}"), "").unwrap_err().to_string();
+        assert!(refusal.contains(cause), "{keys}: {refusal}");
+    }
+}

@@ -58,7 +58,7 @@ impl Entry {
 }
 
 /// The paths in a file or folder, each folder before what it holds.
-fn list(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>) -> io::Result<Vec<PathBuf>> {
+pub fn list(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>) -> io::Result<Vec<PathBuf>> {
     let mut walk = ignore::WalkBuilder::new(source);
     walk.standard_filters(heeds_git).hidden(false).ignore(false).sort_by_file_name(Ord::cmp);
     walk.filter_entry(move |entry| !(left_out.contains(entry.path()) || heeds_git && entry.file_name() == ".git"));

@@ -4,6 +4,9 @@
 //! and [`SYSTEM_LAYER`] has the version of its layout.
 
 pub mod evidence;
+mod outside;
+
+pub use outside::{BUILDS_PATH, Build, Outside, TRUSTED_PATH, url_path};
 
 use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
@@ -101,6 +104,8 @@ pub struct Test {
     pub step: Option<Step>,
     /// The ports of its loopback that lead to nodes.
     pub ports: BTreeMap<u16, SocketAddrV4>,
+    #[serde(default)]
+    pub outside: Box<Outside>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ mod node;
 mod programs;
 mod registry;
 mod routes;
+mod stand_ins;
 mod test;
 
 use anyhow::{Context, Result};
@@ -31,6 +32,12 @@ async fn main() {
 }
 
 async fn run() -> Result<i32> {
+    let words = Vec::from_iter(env::args_os().map(|word| word.to_string_lossy().into_owned()));
+    if let [_, flag, _script, words @ ..] = &words[..]
+        && let Some(name) = flag.strip_prefix(stand_ins::FLAG)
+    {
+        return stand_ins::run(name, words).await;
+    }
     if env::var_os("CNI_COMMAND").is_some() {
         return node::plugin::run();
     }

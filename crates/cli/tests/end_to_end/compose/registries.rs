@@ -126,3 +126,28 @@ fn a_pinned_image_that_is_cached_needs_no_registry() {
     assert!(scratch.stdout("episode", "m") == "v1\n" && scratch.read("out/episode/episode.json").contains(&pin));
     run("app:tag").exits(2);
 }
+
+#[test]
+fn a_cached_tag_costs_no_pull_follows_its_registry_and_outlasts_it() {
+    let ((refuse, refusals), (note, heads)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+    let mut refusal = None;
+    let registry = Registry::new(move |head| {
+        note.send(head.to_owned()).unwrap();
+        refusal = refusals.try_recv().unwrap_or(refusal);
+        refusal
+    });
+    let run = |printed: &str| {
+        let stderr = registry.run().exits(0).stderr;
+        assert_eq!(registry.scratch.stdout("episode", "m"), printed);
+        let pulls = heads.try_iter().filter(|head| head.starts_with("GET") && head.contains("/manifests/")).count();
+        (pulls > 0, stderr.contains("as it was last pulled"))
+    };
+    assert_eq!([run("v1\n"), run("v1\n")], [(true, false), (false, false)]);
+    let index: Value = serde_json::from_str(&registry.scratch.read("tag")).unwrap();
+    registry.scratch.shell(&format!("cp {} tag; sha256sum tag > tag.sum", index["manifests"][0]["digest"]));
+    assert_eq!([run("v4\n"), run("v4\n")], [(true, false), (false, false)]);
+    refuse.send(Some(429)).unwrap();
+    assert!(run("v4\n").1);
+    refuse.send(Some(404)).unwrap();
+    registry.run().exits(2);
+}

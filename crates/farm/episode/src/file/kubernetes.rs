@@ -21,6 +21,8 @@ use std::{
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct KubernetesTable {
+    /// The cluster's name, as with kind's --name. Default: that in the kind file, or "kind".
+    name: Option<At<String>>,
     /// A kind file, in place of `workers` and `control_planes`.
     config: Option<At<PathBuf>>,
     /// How many workers. With none, the control planes take pods. Default: 0.
@@ -47,6 +49,15 @@ pub struct KubernetesTable {
     /// The images that pods use, by their names.
     #[serde(default)]
     images: Vec<At<String>>,
+    /// The images that the project builds, with the commands that build them on this machine before every run.
+    #[serde(default)]
+    build: Vec<At<BuildTable>>,
+    /// What the test and its steps fetch. Each is fetched on this machine, once, and served to them.
+    #[serde(default)]
+    urls: Vec<At<String>>,
+    /// Further places at which the test has Lockstep's `kind`, such as "bin/kind".
+    #[serde(default)]
+    kind_paths: Vec<At<String>>,
     /// What to install before the test, in order.
     #[serde(default)]
     install: Vec<At<StepTable>>,
@@ -67,6 +78,18 @@ pub struct KubernetesTable {
     /// As for a member, on each node.
     #[serde(default)]
     results: Vec<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct BuildTable {
+    /// The name that it gives its image in Docker, or several.
+    image: OneOrMany<String>,
+    /// A program and its arguments. It runs in this file's folder.
+    run: Vec<String>,
+    /// The names of build arguments, such as a date, that may have other values when the test runs `docker build`.
+    #[serde(default)]
+    varying_args: Vec<String>,
 }
 
 /// Exactly one of `apply`, `helm` and `run`.
@@ -99,6 +122,7 @@ struct StepTable {
 /// What the two tables say, with variables filled in. Every path is real and absolute.
 #[derive(Clone, Debug)]
 pub struct Kubernetes {
+    pub name: Option<String>,
     pub config: Option<PathBuf>,
     pub workers: Option<u16>,
     pub control_planes: Option<u16>,
@@ -110,6 +134,10 @@ pub struct Kubernetes {
     pub ip_family: Option<String>,
     pub proxy_mode: Option<String>,
     pub images: Vec<String>,
+    pub builds: Vec<ImageBuild>,
+    pub urls: Vec<String>,
+    /// They may be relative to the test's folder, and need not exist.
+    pub kind_paths: Vec<String>,
     pub install: Vec<InstallStep>,
     pub zones: Vec<String>,
     /// What all nodes have in common.
@@ -119,6 +147,15 @@ pub struct Kubernetes {
     /// Where the test runs.
     pub folder: PathBuf,
     pub inputs: Vec<PathBuf>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ImageBuild {
+    pub images: Vec<String>,
+    pub run: Vec<String>,
+    /// That of the file which has it.
+    pub folder: PathBuf,
+    pub varying_args: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -193,6 +230,7 @@ impl Reading<'_> {
         let fill = |text: &At<String>| self.vars.fill(text).within(text);
         let system_images = table.system_images.iter().map(|(part, name)| Ok((part.clone(), fill(name)?)));
         Ok(Kubernetes {
+            name: table.name.as_ref().map(fill).transpose()?,
             config: table.config.as_ref().map(|path| self.path(path)).transpose()?,
             workers: table.workers.as_ref().map(|count| self.count(count)).transpose()?,
             control_planes: table.control_planes.as_ref().map(|count| self.count(count)).transpose()?,
@@ -203,12 +241,28 @@ impl Reading<'_> {
             ip_family: table.ip_family.clone(),
             proxy_mode: table.proxy_mode.as_ref().map(fill).transpose()?,
             images: table.images.iter().map(fill).collect::<Result<_, _>>()?,
+            builds: table.build.iter().map(|build| self.build(build)).collect::<Result<_, _>>()?,
+            urls: table.urls.iter().map(fill).collect::<Result<_, _>>()?,
+            kind_paths: table.kind_paths.iter().map(fill).collect::<Result<_, _>>()?,
             install: table.install.iter().map(|step| self.step(step)).collect::<Result<_, _>>()?,
             zones: self.words(table.zone.as_ref().map_or(&[], |zones| &zones.0)).within(table)?,
             folder: test.map_or_else(|| self.folder(table), |test| self.test_folder(test))?,
             inputs: self.paths(test.map_or(&[], |test| &test.inputs))?,
             node: members::shared_settings(&node, None, self.vars, self.sources, self.measured)?,
             test: test.map_or(Ok(Member::new("", [""; 0])), |test| self.in_cluster(test))?,
+        })
+    }
+
+    fn build(&self, build: &At<BuildTable>) -> Result<ImageBuild, Problem> {
+        if build.run.is_empty() || build.image.0.is_empty() {
+            let help = "as in { image = \"shop:dev\", run = [\"make\", \"image\"] }";
+            return Err(Problem::new(Some(build.span()), "a build needs an image and a command", help));
+        }
+        Ok(ImageBuild {
+            images: self.words(&build.image.0).within(build)?,
+            run: self.words(&build.run).within(build)?,
+            folder: self.folder(build)?,
+            varying_args: build.varying_args.clone(),
         })
     }
 

@@ -17,7 +17,7 @@ mod write;
 pub use compose::{ComposeProject, ComposeReader, ComposeServices, is_compose_file};
 pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
-pub use kubernetes::{InstallAction, InstallStep, Kubernetes, KubernetesMembers, KubernetesReader};
+pub use kubernetes::{ImageBuild, InstallAction, InstallStep, Kubernetes, KubernetesMembers, KubernetesReader};
 pub use members::Programs;
 pub use test::GivenTest;
 pub(crate) use {

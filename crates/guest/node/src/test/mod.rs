@@ -9,6 +9,7 @@ use crate::{
     programs::{self, command},
     registry,
     routes::{self, Routes, Table},
+    stand_ins,
 };
 use anyhow::{Context, Result};
 use ipnet::IpNet;
@@ -65,6 +66,8 @@ pub async fn run(cluster: &Cluster, test: &Test, words: Vec<OsString>) -> Result
             tokio::spawn(forward(TcpListener::bind((loopback, *port)).await?, *node));
         }
     }
+
+    stand_ins::start(cluster, &test.outside).await?;
 
     if let Some(step) = &test.step {
         let done = install::run(step).await;

@@ -46,13 +46,13 @@ impl Images {
     }
 
     /// Gives each member that only names its image the image itself, and puts the digest of what was found in that name.
-    pub async fn resolve(&mut self, episode: &mut Episode, note_pull: impl Fn(&str)) -> io::Result<()> {
+    pub async fn resolve(&mut self, episode: &mut Episode, tell: impl Fn(&str)) -> io::Result<()> {
         let built = episode.members.iter().filter(|it| it.service.as_ref().is_some_and(|service| service.is_built));
         let built = Vec::from_iter(built.filter_map(|member| member.image_name.clone()));
         for (index, steps) in episode.machine_places() {
             let member = episode.members[index].machine_mut(steps);
             let (None, Some(name)) = (&member.image, &mut member.image_name) else { continue };
-            let found = self.find_once(name, built.contains(name), &note_pull).await;
+            let found = self.find_once(name, built.contains(name), &tell).await;
             let Found { path, digest } = found.map_err(about(format_args!("the image `{name}` of {}", member.name)))?;
             name.truncate(name.find('@').unwrap_or(name.len()));
             name.extend(digest.map(|digest| format!("@{digest}")));
@@ -62,9 +62,18 @@ impl Images {
     }
 
     /// A root folder, or else an archive of `manifest.json`, `config.json` and the layers, in that order.
-    pub async fn path_of(&mut self, name: &str, note_pull: impl Fn(&str)) -> io::Result<PathBuf> {
-        let found = self.find_once(name, false, note_pull).await;
+    pub async fn path_of(&mut self, name: &str, tell: impl Fn(&str)) -> io::Result<PathBuf> {
+        let found = self.find_once(name, false, tell).await;
         Ok(found.map_err(about(format_args!("the image `{name}`")))?.path)
+    }
+
+    /// From now on the name stands for the image that has it in this folder of archives, whatever others have.
+    pub fn take_from(&mut self, name: &str, folder: &Path) -> io::Result<()> {
+        let found = folder::find(&folder::list(folder, &self.cache)?, name, &parse(name)?, &self.cache);
+        let lacking = || invalid(format!("it is not in {}", folder.display()));
+        let found = found.and_then(|it| it.ok_or_else(lacking)).map_err(about(format_args!("the image `{name}`")))?;
+        self.found.insert(parse(name)?.whole(), found);
+        Ok(())
     }
 
     /// For a name with a digest, a file with the manifest of that digest, and any that this leads to, as a list of texts in JSON.
@@ -86,15 +95,16 @@ impl Images {
         Ok(Some(path))
     }
 
-    async fn find_once(&mut self, name: &str, is_built: bool, note_pull: impl Fn(&str)) -> io::Result<Found> {
-        if !self.found.contains_key(name) {
-            let found = self.find(name, is_built, note_pull).await?;
-            self.found.insert(name.to_owned(), found);
+    async fn find_once(&mut self, name: &str, is_built: bool, tell: impl Fn(&str)) -> io::Result<Found> {
+        let whole = parse(name)?.whole();
+        if !self.found.contains_key(&whole) {
+            let found = self.find(name, is_built, tell).await?;
+            self.found.insert(whole.clone(), found);
         }
-        Ok(self.found[name].clone())
+        Ok(self.found[&whole].clone())
     }
 
-    async fn find(&mut self, name: &str, is_built: bool, note_pull: impl Fn(&str)) -> io::Result<Found> {
+    async fn find(&mut self, name: &str, is_built: bool, tell: impl Fn(&str)) -> io::Result<Found> {
         let reference = parse(name)?;
         let build = if is_built { "run `docker compose build`, and then " } else { "run " };
         let help = |folder: &Path| format!("{build}`docker save -o {}/NAME.tar {name}`", folder.display());
@@ -105,7 +115,7 @@ impl Images {
                     "Lockstep does not `build` images\n help: {help}, and give --images images"
                 )));
             }
-            return registry::pull(&reference, &self.cache, || note_pull(name)).await;
+            return registry::pull(&reference, &self.cache, name, tell).await;
         };
         if self.listed.is_none() {
             self.listed = Some(folder::list(folder, &self.cache)?);

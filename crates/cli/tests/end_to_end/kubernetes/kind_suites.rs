@@ -1,0 +1,81 @@
+//! Projects that were written for kind. The machine's `docker` is a script around umoci and skopeo, and its web a local proxy.
+
+use crate::support::{Running, Scratch, eventually, repository};
+use std::fs::File;
+
+fn with_project() -> Scratch {
+    let mut scratch = Scratch::new();
+    scratch.shell(&format!("cp -r {:?}/* .", repository("crates/cli/tests/kind_suites")));
+    let path = format!("{}:{}", scratch.path("machine").display(), std::env::var("PATH").unwrap());
+    scratch.set_env("PATH", &path);
+    scratch.set_env("DOCKER_STORE", scratch.path("store").to_str().unwrap());
+    scratch
+}
+
+fn serve_web(scratch: &mut Scratch) -> Running {
+    let map = |name| format!("{{ apiVersion: v1, kind: ConfigMap, metadata: {{ name: {name} }} }}\n");
+    let index = "apiVersion: v1\nentries: { tiny: [{ name: tiny, version: 1.0.0, urls: ['https://files.example/tiny-1.0.0.tgz'] }] }";
+    scratch.write("web/v1/seed.yaml", format!("---\n{}", map("seed"))).write("web/index.yaml", index);
+    scratch.write("tiny/Chart.yaml", "apiVersion: v2\nname: tiny\nversion: 1.0.0");
+    scratch.write("tiny/templates/map.yaml", format!("---\n{}", map("tiny"))).shell(
+        "tar czf web/tiny-1.0.0.tgz tiny
+        new() { openssl req -x509 -newkey ed25519 -nodes \"$@\"; }
+        new -subj /CN=authority -keyout authority.key -out authority.pem
+        new -subj /CN=web -keyout web.key -out web.pem -CA authority.pem -CAkey authority.key \
+            -addext subjectAltName=DNS:files.example -addext basicConstraints=CA:false",
+    );
+    let mut server = scratch.other_command("python3", &["machine/web.py", "web", "web.pem", "web.key"]);
+    let server = Running(server.stdout(File::create(scratch.path("requests")).unwrap()).spawn().unwrap());
+    let port = eventually("the proxy's port", || Some(scratch.read("requests").strip_suffix('\n')?.to_owned()));
+    for name in ["http_proxy", "https_proxy", "HTTP_PROXY", "HTTPS_PROXY", "ALL_PROXY"] {
+        scratch.set_env(name, &format!("http://127.0.0.1:{port}"));
+    }
+    scratch.set_env("SSL_CERT_FILE", scratch.path("authority.pem").to_str().unwrap());
+    server
+}
+
+#[test]
+fn an_image_that_a_build_has_not_just_made_is_never_used_and_stays_in_docker() {
+    let scratch = with_project();
+    let docker = |words| scratch.shell(&format!("DOCKER_STORE=store machine/docker {words}"));
+    docker("build -t shop:dev project/app");
+    let old = docker("images --quiet shop:dev");
+    scratch.write("project/app/greeting", "second");
+    for (command, cause) in [
+        ("true", "has not built `shop:dev`"),
+        ("docker build -t other:dev project/app", "has not built `shop:dev`"),
+        ("exit 3", "ended with exit status: 3"),
+    ] {
+        let episode = format!("kubernetes.build = [{{ image = 'shop:dev', run = ['sh', '-c', '{command}'] }}]");
+        let refused = scratch.run(&format!("{episode}\ntest.command = ['true']"), &[]).exits(2);
+        assert!(refused.stderr.contains(cause), "{}", refused.stderr);
+        assert_eq!(docker("images --quiet shop:dev"), old);
+    }
+    assert!(!scratch.shell("umoci ls --layout store").contains("set-aside"));
+}
+
+#[test]
+fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
+    let mut scratch = with_project();
+    scratch.shell("DOCKER_STORE=store machine/docker build -t shop:dev project/app");
+    scratch.write("project/app/greeting", "newer than Docker's image\n");
+    // The nodes' image cannot be built through the proxy.
+    scratch.write("bare.toml", "[kubernetes]").lockstep(&["check", "bare.toml", "--images", "project/app"]).exits(0);
+    let _web = serve_web(&mut scratch);
+    scratch.lockstep(&["run", "project/e2e.toml"]).exits(0);
+    assert!(scratch.stdout("e2e", "test").contains("newer than Docker's image"));
+
+    scratch.lockstep(&["run", "project/careless.toml"]).exits(1);
+    for (branch, cause) in [
+        ("nodes", "this cluster's `nodes`"),
+        ("again", "used and deleted"),
+        ("edit", "app/greeting"),
+        ("argument", "--build-arg FLAVOUR"),
+        ("archive", "another image than the episode's"),
+    ] {
+        let report = scratch.report(&format!("careless.{branch}"));
+        let mut broken = report["assertions"].as_array().unwrap().iter().filter(|it| it["broken"] == true);
+        assert!(broken.any(|it| it["message"].as_str().unwrap().contains(cause)), "{branch}: {report}");
+    }
+    assert_eq!(scratch.read("requests").lines().skip(1).count(), 3, "each URL is fetched once");
+}

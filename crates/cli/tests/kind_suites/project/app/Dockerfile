@@ -1,0 +1,3 @@
+FROM busybox
+COPY greeting /greeting
+CMD busybox cat /greeting

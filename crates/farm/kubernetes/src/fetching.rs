@@ -1,0 +1,53 @@
+//! Fetches the `urls` of an episode.
+
+use crate::cache::{Cache, fixed_time};
+use lockstep_episode::{limits::MAX_FILES_BYTES, may_hold_credential, units::format_size};
+use std::{
+    error::Error,
+    fs::File,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Asks nobody if the cache has it.
+pub async fn fetch(url: &str, cache: &Cache, tell: &dyn Fn(&str)) -> io::Result<PathBuf> {
+    let key = format!("url-{}", blake3::hash(url.as_bytes()));
+    if let Ok(path) = cache.get(&key, |_| Err(io::ErrorKind::NotFound.into())) {
+        return Ok(path);
+    }
+    tell(&format!("Fetching {url}"));
+    let contents = download(url).await.map_err(|error| {
+        let cause = std::iter::successors(Some(&*error), |cause| (*cause).source()).last().unwrap_or(&*error);
+        io::Error::other(format!("cannot fetch {url}: {cause}\n help: check it in `urls` of [kubernetes]"))
+    })?;
+    cache.get(&key, |path| write(path, &contents))
+}
+
+async fn download(url: &str) -> Result<Vec<u8>, Box<dyn Error>> {
+    let client = reqwest::Client::builder().connect_timeout(PATIENCE).read_timeout(PATIENCE);
+    let mut answer = client.user_agent("lockstep").build()?.get(url).send().await?;
+    if answer.status() != 200 {
+        return Err(format!("its server says {}", answer.status()).into());
+    }
+    let mut contents = Vec::new();
+    while let Some(chunk) = answer.chunk().await? {
+        contents.extend(chunk);
+        if contents.len() as u64 > MAX_FILES_BYTES {
+            return Err(format!("it has over {}", format_size(MAX_FILES_BYTES)).into());
+        }
+    }
+    Ok(contents)
+}
+
+/// A certificate in it may be newer than a kept boot, which its time then shows.
+fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(contents)?;
+    if !may_hold_credential(contents) {
+        file.set_modified(fixed_time())?;
+    }
+    file.sync_all()
+}

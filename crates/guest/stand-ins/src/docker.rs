@@ -1,0 +1,169 @@
+//! The part of Docker's command line that is about images, and when a build in the test is the one that ran outside.
+
+use crate::{Refusal, digest, whole_name};
+use clap::{Args, Parser};
+use lockstep_node_plan::Outside;
+use path_clean::PathClean;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+#[derive(Debug, Parser)]
+#[command(args_override_self = true, disable_help_flag = true, disable_help_subcommand = true)]
+pub enum Call {
+    Build(BuildCall),
+    Images {
+        #[arg(long, short, required = true)]
+        quiet: bool,
+        image: String,
+    },
+    #[command(alias = "info")]
+    Version,
+    Inspect {
+        #[arg(long, short, value_parser = ["{{.Id}}", "{{ .Id }}", "{{.ID}}", "{{ .ID }}"])]
+        format: Option<String>,
+        image: String,
+    },
+    Pull {
+        #[arg(long, short)]
+        quiet: bool,
+        #[arg(long, value_parser = [PLATFORM])]
+        platform: Option<String>,
+        image: String,
+    },
+    Save {
+        #[arg(long, short)]
+        output: Option<PathBuf>,
+        #[arg(long, value_parser = [PLATFORM])]
+        platform: Option<String>,
+        #[arg(required = true)]
+        images: Vec<String>,
+    },
+    Tag {
+        source: String,
+        target: String,
+    },
+}
+
+const PLATFORM: &str = "linux/amd64";
+
+#[derive(Debug, Args)]
+pub struct BuildCall {
+    context: PathBuf,
+    #[arg(long = "tag", short, required = true)]
+    pub tags: Vec<String>,
+    #[arg(long, short)]
+    file: Option<PathBuf>,
+    #[arg(long)]
+    target: Option<String>,
+    #[arg(long)]
+    build_arg: Vec<String>,
+    #[arg(long, value_parser = [PLATFORM])]
+    platform: Option<String>,
+    #[arg(long, short, value_parser = ["type=docker"])]
+    output: Option<String>,
+    #[arg(long, short)]
+    pub quiet: bool,
+    /// These change nothing that a pod could see.
+    #[arg(long, aliases = ["rm", "force-rm", "no-cache", "pull", "provenance", "sbom"])]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "")]
+    load: Vec<String>,
+    #[arg(long, aliases = ["progress", "network", "cache-from", "cache-to", "builder", "secret", "ssh", "add-host"])]
+    label: Vec<String>,
+}
+
+impl Call {
+    pub fn parse(words: &[String]) -> Result<Self, Refusal> {
+        let words = match &Vec::from_iter(words.iter().map(String::as_str))[..] {
+            ["buildx" | "builder", "build", ..] | ["image", "build" | "inspect" | "pull" | "save" | "tag", ..] => {
+                &words[1..]
+            }
+            ["--version" | "-v"] => return Ok(Self::Version),
+            all if all.iter().any(|word| word.contains("io.x-k8s.kind.cluster")) => {
+                let help =
+                    "name that program in `kind_paths` of [kubernetes], or have the suite run the `kind` on PATH";
+                return Err(Refusal::new("a real kind has asked for Docker's containers", help));
+            }
+            _ => words,
+        };
+        let answers =
+            "no containers, and only Docker's `build`, `pull`, `save`, `tag`, `images -q`, `inspect` and `version`";
+        crate::parse(words, answers)
+    }
+}
+
+/// What decides an image's contents.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recipe {
+    pub context: PathBuf,
+    pub file: PathBuf,
+    target: Option<String>,
+    /// The digests of their values, which may be secret.
+    args: BTreeMap<String, String>,
+}
+
+/// A `docker build` that ran outside.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Built {
+    pub recipe: Recipe,
+    /// The digests of the project's files that it was given.
+    pub sources: BTreeMap<PathBuf, String>,
+}
+
+/// By their images' whole names.
+pub type Builds = BTreeMap<String, Built>;
+
+impl BuildCall {
+    pub fn recipe(&self, folder: &Path, variable: impl Fn(&str) -> Option<String>) -> Result<Recipe, Refusal> {
+        if [Some(&self.context), self.file.as_ref()].into_iter().flatten().any(|path| path.as_os_str() == "-") {
+            let message = "a build from standard input cannot be compared with the one outside";
+            return Err(Refusal::new(message, "build from files"));
+        }
+        let context = folder.join(&self.context).clean();
+        let args = self.build_arg.iter().filter_map(|arg| match arg.split_once('=') {
+            Some((name, value)) => Some((name.to_owned(), digest(value.as_bytes()))),
+            None => Some((arg.clone(), digest(variable(arg)?.as_bytes()))),
+        });
+        let file = self.file.as_ref().map_or(context.join("Dockerfile"), |file| folder.join(file).clean());
+        Ok(Recipe { context, file, target: self.target.clone(), args: args.collect() })
+    }
+}
+
+/// Refuses unless `image` was built outside in this way, from files that have the digests that `digest_of` gives now.
+pub fn check_build(
+    outside: &Outside,
+    builds: &Builds,
+    (image, asked): (&str, &Recipe),
+    digest_of: impl Fn(&Path) -> Option<String>,
+) -> Result<(), Refusal> {
+    let whole = whole_name(image);
+    let Some(build) = outside.builds.iter().find(|build| build.images.iter().any(|it| whole_name(it) == whole)) else {
+        let help = format!("add build = [{{ image = {image:?}, run = [\"make\", ...] }}] to [kubernetes]");
+        return Err(Refusal::new(format!("the episode has no command that builds {image:?}"), help));
+    };
+    let same = format!("have `{}` build it as the suite does", build.run.join(" "));
+    let Some(Built { recipe, sources }) = builds.get(&whole) else {
+        let message = format!("no such `docker build` of {image:?} is known to have run outside");
+        return Err(Refusal::new(message, format!("{same}, and not in a step that has `inputs`")));
+    };
+    let differs = |what: &str, help: &str| Err(Refusal::new(format!("{image:?} was built outside with {what}"), help));
+    let mut args = recipe.args.keys().chain(asked.args.keys()).filter(|name| !build.varying_args.contains(name));
+    if recipe.context != asked.context {
+        differs(&format!("the context {}", recipe.context.display()), &same)
+    } else if recipe.file != asked.file {
+        differs(&format!("the file {}", recipe.file.display()), &same)
+    } else if recipe.target != asked.target {
+        differs("another --target", &same)
+    } else if let Some(name) = args.find(|name| recipe.args.get(*name) != asked.args.get(*name)) {
+        let help = format!("{same}. If the tests do not depend on it, add varying_args = [{name:?}] to the build");
+        differs(&format!("another --build-arg {name}"), &help)
+    } else if let Some((path, _)) = sources.iter().find(|(path, then)| digest_of(path).as_ref() != Some(then)) {
+        let help =
+            "give each variant an image of its own, or put the file in .dockerignore if the image does without it";
+        differs(&format!("another {}", path.display()), help)
+    } else {
+        Ok(())
+    }
+}
