@@ -86,6 +86,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The kubeadm example](kubeadm.md)
 - [A Kubernetes cluster as one table](kubernetes-table.md)
 - [A node as an image](kubernetes-node-image.md)
+- [A `kind` and a `docker` inside the test](stand-ins-for-kind.md)
+- [A release archive and a container image](archive-and-image.md)
 - [A node that shuts down in order](graceful-node-shutdown.md)
 - [What the Kubernetes table still lacks](kubernetes-next.md)
 - [The stock cluster's images come unpacked](unpacked-images.md)

@@ -621,6 +621,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [met-condition-is-taken-back](met-condition-is-taken-back.md) | A start condition that had been met was taken back | mended |
 | [metrics-count-a-trunks-warps-for-each-branch](metrics-count-a-trunks-warps-for-each-branch.md) | The metrics counted a trunk's warps for each branch | mended |
 | [middle-exception-of-a-chain-is-dropped](middle-exception-of-a-chain-is-dropped.md) | The middle exception of a chain was dropped | mended |
+| [missing-ca-bundle-is-a-builder-error](missing-ca-bundle-is-a-builder-error.md) | A missing CA bundle was a "builder error" | mended |
 | [missing-folder-beneath-a-turned-link-is-mounted-in-two-places](missing-folder-beneath-a-turned-link-is-mounted-in-two-places.md) | A missing folder beneath a turned link is mounted in two places | mended |
 | [missing-program-is-tried-for-every-file](missing-program-is-tried-for-every-file.md) | A missing program was tried on every host, for every file | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |

@@ -1,0 +1,42 @@
+# A `kind` and a `docker` inside the test
+
+**Problem.** Of 15 projects that were surveyed, 12 use kind, 12 load images, and 12 fetch manifests by URL, all from inside their suites. A guest has no Docker and no network.
+
+**What suites call.** This was read from kind's source at 0.34.0-alpha, and from the Makefiles of kubebuilder's scaffold, RabbitMQ's cluster-operator, the OpenTelemetry operator, Zalando's postgres-operator and etcd-druid.
+
+| habit | seen in | what followed |
+|---|---|---|
+| `get clusters`, and `create` only if it is not listed | kubebuilder, RabbitMQ, OpenTelemetry, etcd-druid | the cluster is not listed until it is created |
+| `delete` first if it is listed | Zalando | the same, and a first `delete` is harmless |
+| `kind load --name X docker-image` | OpenTelemetry | flags may come before their command |
+| `bin/kind`, which `go install` makes, as a link to `bin/kind-VERSION` | kubebuilder, RabbitMQ | `kind_paths` writes through links, and dates the file after its folder |
+| `docker buildx build --build-arg GIT_COMMIT=...` | RabbitMQ | `varying_args`, since the test has no `.git` |
+| `docker run`, `docker exec` | Zalando, etcd-druid | refused. These two cannot run as they are |
+
+## Is the cluster listed before `create`?
+
+- **Listed from the start.** Four of the five would then skip `create`, and their `--config` would never be compared with the episode's. A suite for three nodes would pass on one.
+- **A key for each habit.** It is one more thing to know, and its default is wrong for half.
+- **Not listed, but usable.** Chosen. A suite that expects CI to have made the cluster gets `kind create cluster &&` in front, as in its CI.
+
+The first plan refused every `create` after a `delete`. But `kind delete cluster; kind create cluster` is a common first line. What matters is whether the cluster was used before.
+Listing all objects twice would miss nothing but is slow, and managed fields miss deletions. Guests' disks keep no access times. An inotify watch on the kubeconfig is exact enough, and errs towards refusing.
+
+## No stale image
+
+A command that exits with 0 may have built another tag, or nothing, or have left its result in a builder's cache. `docker save` would then give last week's image.
+
+- **Compare ids before and after.** A build that is wholly cached keeps its id.
+- **`LastTagTime`.** It could not be tried without Docker, and Podman lacks it.
+- **Take the name off first.** Absent before and present after is proof, for any builder. Chosen. The old image keeps a second name meanwhile, so a failed build loses nothing.
+
+Matching only the tag inside would let a suite build `old` and `new` under one name, and test the same image twice. So a script on the build's `PATH` notes the real `docker build`, and the test's must equal it.
+Files that git ignores are not compared: a Go program that the Makefile compiles before `docker build` has other bytes inside, where there is no `.git` to stamp it with. That is a known gap.
+
+Suites write `kind create cluster || true`. So a refusal that changes what is tested is also a broken assertion, which no exit code can hide.
+
+## URLs
+
+A proxy variable would also catch requests for the API server and for Services, and not every client heeds one. So the names go in `/etc/hosts`, and the test trusts an authority that is made inside.
+`REQUESTS_CA_BUNDLE` was left unset, since `requests` lets it override a session's own authority, and so the cluster's. The authority is added to `certifi`'s file.
+Another path on a served host gives 403 and not 404, which a suite might take for a fact about the world.
