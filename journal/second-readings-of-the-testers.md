@@ -24,3 +24,12 @@ The reader was another model, which wrote none of these changes and ruled by rea
 | afbe5dfc | the table of rights, in `team_rights.rs` | **It is as strict.** The table and its assertion are the same. It used to ask for an episode past the batch's last, and took the 400 for being let in. Since 6e1fa937 that is a 404, which the table reads as hidden. It now asks for an episode that exists, so another team's 404 can only mean that the batch is hidden. The table does not check the 404 past the last episode. |
 | 6c39b7b3 | `test_the_manual_lists_exactly_the_open_bugs` | **It is as strict.** It reads `docs/known-issues.md`, where the list now is, and its pattern follows that page's paragraphs and links. Each open script must still be listed exactly once, in its own words, and no other may be. |
 | e7a015d5 | the Rust tests, in `.config/nextest.toml` and `scripts/test` | **It is as strict.** The stages `group(timed)` and `not group(timed)` run every test once between them, and a failure in either fails the script. No bound, time-out or seed changed, and no retry was added. The timed tests now run beside only each other, and each reserves two slots where it reserved three. So they no longer meet the other tests' load by chance, and the soak leaves them out too. |
+
+## Two that had no commit of their own
+
+The same reader ruled on these.
+
+| commit | test | ruling |
+|---|---|---|
+| 6fac7403 | the controller's `farm/tests/interruptions.rs` | **No change.** Seven helpers became visible to other tests. |
+| ab26f3bc | the hang limit of `kubernetes::the_table_`, in `.config/nextest.toml` | **Looser than the default,** at 60 minutes against 10, for a test that takes 115 s. It was to be tightened. |

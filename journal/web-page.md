@@ -41,3 +41,18 @@ A seal covers a whole object, so lines in view are not checked. Downloads read t
 | **The token in an encrypted cookie** | Chosen. Any controller can read it, and revoking needs nothing new. Only the page takes it, and the page changes nothing. Signing out cannot end a stolen copy. |
 
 The operator's certificate has a listener of its own. Choosing by the name that a client asks for does not work, since commands dial the same names as browsers.
+
+## What misled a user
+
+A trial in Chromium at 0ff946fc found these. Each has a test in `python/tests/test_page.py`.
+
+| what the page did | cause | now |
+|---|---|---|
+| It said "busy with other work" of a farm whose hosts were all draining | A drain keeps all room for its moves, so the batch never got the turn at which a reason is recorded | With no open host, it names one and its state |
+| One answer of 15 s froze it for 139 s, with no banner | It slept for ten times as long as the last answer took | It sleeps for 10 s at most, and shows the banner once an answer is that late |
+| Selected text stopped all updates, silently | That is meant, so that text can be copied | A banner says so |
+| A cancelled batch had "149 with no verdict" and "3 with no verdict" | The tile counted inconclusive verdicts under the same words | Those are "inconclusive", and the tiles add up |
+| A batch that `--fail-fast` had stopped looked complete | `failed` hides `cancelled` in its one badge | A notice says why it stopped |
+| A search in a running log said that it had reached the end | A refresh would have dropped the matches that the script had added | The answer has the place to go on from, and the script keeps asking |
+| A link to a line lost `#log` at the sign-in | Browsers send no fragment | The script adds it to the form |
+| A draining host's note named another team's cluster | The note was the same for all | Only those who see all teams get it |

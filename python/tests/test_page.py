@@ -480,3 +480,63 @@ def test_a_long_line_is_searched_across_its_cuts_and_paged_without_a_gap(site: S
         page.get_by_role("link", name="Later").first.click()
     whole = first + "".join(page.locator("#lines samp").all_text_contents())
     assert (len(whole), whole[-10:]) == (700_000, "000070000,")
+
+
+def test_a_batch_that_stopped_early_says_why_and_its_tiles_add_up(site: Site, page: Page) -> None:
+    site.lockstep("run", write(site, "bad", "exit 1"), slow(site), "-j1", "--repeat=3", "--fail-fast=1", "--batch=fast")
+    site.open(page, "/batches/fast")
+    expect(page.locator("#summary")).to_contain_text("stopped early, since it reached its limit of failures")
+    whole, *parts = [int(count) for count in page.locator(".tile strong").all_text_contents()]
+    assert (whole, sum(parts)) == (6, 6)
+    page.get_by_role("link", name="Every verdict").click()
+    page.get_by_role("searchbox", name="Episode").fill("ad-")
+    with page.expect_navigation():
+        page.get_by_role("button", name="Filter").click()
+    expect(page.locator("tbody th")).to_have_text(["bad-0"])
+
+
+def test_a_link_to_a_line_keeps_its_place_through_signing_in(site: Site, page: Page) -> None:
+    link = site.json("run", write(site, "fine", "echo done"))["page"] + "?around=0#log"
+    site.open(page, link)
+    expect(page).to_have_url(link)
+    expect(page.locator(".event:not(.bad) samp")).to_have_text(["m exited with 0"])
+
+
+def test_a_running_log_gives_later_matches_and_a_drain_is_named(tmp_path: Path, page: Page) -> None:
+    script = "echo match one; until [ -e /tmp/go ]; do sleep 0.1; done; echo other; echo match two; sleep 30m"
+    with up(tmp_path) as site:
+        id = site.lockstep("start", write(site, "live", script, "warp = 'off'")).stdout.strip()
+        site.open(page, f"/episodes/{id}?find=match")
+        expect(page.locator("#lines samp")).to_have_text(["match one"])
+        expect(page.locator("#rest")).to_contain_text("still running")
+        site.lockstep("exec", id, "m", "--", "touch", "/tmp/go")
+        expect(page.locator("#lines samp")).to_have_text(["match one", "match two"])
+
+        page.locator("h1").select_text()
+        expect(page.locator("#held")).to_be_visible()
+        page.evaluate("getSelection().removeAllRanges()")
+        expect(page.locator("#held")).to_be_hidden()
+
+        api = httpx.Client(base_url=site.ready["server"], headers={"Authorization": f"Bearer {site.ready['token']}"})
+        api.put(f"/v1/hosts/{site.json('hosts')['name']}/drain", json={"drain": True}).raise_for_status()
+        site.lockstep("run", write(site, "ok", "true"), "--batch=late", "--detach")
+        page.goto(site.ready["server"] + "/batches/late")
+        expect(page.locator("#summary")).to_contain_text("which is draining")
+        page.goto(site.ready["server"] + "/hosts")
+        expect(page.locator("#hosts")).to_contain_text(id)
+        other = site.json("token", "create", "--team", "others", "--can", "read")["token"]
+        seen = site.lockstep("hosts", token=other).stdout
+        assert "cannot leave it" in seen and id not in seen
+
+
+def test_a_controller_that_stands_still_is_reported_and_the_page_goes_on(tmp_path: Path, page: Page) -> None:
+    with up(tmp_path) as site:
+        site.open(page, "/")
+        controller = int(Path(f"/proc/{site.json('hosts')['pid']}/stat").read_text().split()[3])
+        os.kill(controller, signal.SIGSTOP)
+        try:
+            expect(page.get_by_role("alert")).to_contain_text("does not answer")
+        finally:
+            os.kill(controller, signal.SIGCONT)
+        site.lockstep("run", write(site, "ok", "true"), "--batch=after", "--detach")
+        expect(page.get_by_role("link", name="after")).to_be_visible(timeout=60_000)

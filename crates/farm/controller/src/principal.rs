@@ -96,6 +96,14 @@ impl Principal {
         api::Batch { id: self.team().batch_id(&batch.id), ..batch }
     }
 
+    /// What keeps a draining host may name any team's cluster.
+    pub fn view_of_hosts(&self, mut hosts: Vec<api::Host>) -> Vec<api::Host> {
+        for why in hosts.iter_mut().filter_map(|host| host.waiting_for.as_mut()).filter(|_| !self.sees_all()) {
+            "a cluster cannot leave it yet".clone_into(why);
+        }
+        hosts
+    }
+
     pub fn name_batch_of(&self, cluster: api::Cluster) -> api::Cluster {
         api::Cluster { batch: cluster.batch.as_ref().map(|key| self.team().batch_id(key)), ..cluster }
     }

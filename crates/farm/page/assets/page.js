@@ -1,6 +1,7 @@
 // Keeps a view fresh, and adds shortcuts. The controller writes all markup, and this only moves it into place.
 
 const REFRESH_MS = 2000;
+const SLOWEST_REFRESH_MS = 10000;
 const PATIENCE_MS = 20000;
 /** A search stops by itself once it has this many lines. */
 const LINES_FOUND = 200;
@@ -45,7 +46,11 @@ function showOutage(isDown) {
  */
 function replace(old, fresh) {
   const selection = getSelection();
-  if (old.isEqualNode(fresh) || (selection && !selection.isCollapsed && selection.containsNode(old, true))) return;
+  if (old.isEqualNode(fresh)) return;
+  if (selection && !selection.isCollapsed && selection.containsNode(old, true)) {
+    document.getElementById("held")?.removeAttribute("hidden");
+    return;
+  }
   const focused = document.activeElement;
   const alike = (/** @type {Element} */ part) =>
     [...part.querySelectorAll(focused?.tagName ?? "a")].filter(
@@ -63,16 +68,19 @@ function replace(old, fresh) {
 async function keepFresh() {
   let tookMs = 0;
   while (document.querySelector("footer, [data-retry]")) {
-    await sleep(Math.max(REFRESH_MS, 10 * tookMs));
+    await sleep(Math.min(Math.max(REFRESH_MS, 10 * tookMs), SLOWEST_REFRESH_MS));
     if (document.hidden) continue;
     const began = performance.now();
+    const overdue = setTimeout(showOutage, SLOWEST_REFRESH_MS, true);
     const fresh = await load(document.querySelector("[data-live], [data-retry]") ? location.href : "/alive");
+    clearTimeout(overdue);
     tookMs = fresh ? performance.now() - began : 0;
     if (document.querySelector("[data-retry]")) {
       if (fresh) location.reload();
       continue;
     }
     showOutage(!fresh);
+    document.getElementById("held")?.setAttribute("hidden", "");
     for (const old of document.querySelectorAll("[data-live]")) {
       const part = fresh?.getElementById(old.id);
       if (part) replace(old, part);
@@ -80,12 +88,13 @@ async function keepFresh() {
   }
 }
 
-/** The controller searches a log for only so long at a time. */
+/** The controller searches a log for only so long at a time, and a running episode's log grows. */
 async function keepSearching() {
   const lines = document.getElementById("lines");
   for (;;) {
     const rest = document.getElementById("rest");
     if (!lines || !rest?.dataset.next || lines.childElementCount >= LINES_FOUND) return;
+    if ("growing" in rest.dataset) await sleep(REFRESH_MS);
     const more = await load(rest.dataset.next);
     showOutage(!more);
     if (!more) {
@@ -145,6 +154,9 @@ async function obeyClick({ target, clientX }) {
   }
 }
 
+// A browser sends no fragment, so only this can carry it through the form to sign in.
+const next = document.querySelector("input[name=next]");
+if (next instanceof HTMLInputElement) next.value += location.hash;
 document.addEventListener("keydown", obeyKey);
 document.addEventListener("click", obeyClick);
 keepFresh();

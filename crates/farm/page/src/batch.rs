@@ -4,13 +4,13 @@ use crate::{
     Tally, Viewer, episodes,
     frame::Tab,
     history, links,
-    parts::{card, command, count_cell, empty, is_live, labels, pager, state, table, tile},
+    parts::{card, command, count_cell, empty, is_live, labels, pager, plural, state, table, tile},
     search,
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
 use lockstep_api::{
-    Batch, Cluster, FailureGroup, FailureKind, SearchStatus,
+    Batch, BatchResult, BatchState, Canceller, Cluster, FailureGroup, FailureKind, SearchStatus,
     text::{counted, nanoseconds, percent, whole_seconds},
     word,
 };
@@ -56,6 +56,7 @@ pub fn view(viewer: &Viewer, query: &Query, details: &Details) -> Markup {
             @if let Some(why) = batch.why_waiting() { p.notice.unsure { "Waiting: " (why) } }
             @for why in batch.untested.iter().take(EPISODES_SHOWN) { p.notice.unsure { (why) } }
             @if let Some(why) = reason.filter(|why| !batch.untested.contains(why)) { p.notice.unsure { (why) } }
+            @if let Some(why) = unsaid_stop(batch) { p.notice.unsure { (why) } }
             @if let Some(status) = search { (search::report(status)) } @else { (progress(batch)) }
         }
         @if search.is_none() { (verdicts(viewer, query, details, is_live)) }
@@ -64,18 +65,27 @@ pub fn view(viewer: &Viewer, query: &Query, details: &Details) -> Markup {
     viewer.page(Tab::Batches, &name, main)
 }
 
+/// A batch that has failed has that for its state, however early it was stopped.
+fn unsaid_stop(batch: &Batch) -> Option<String> {
+    let is_unsaid = batch.state == BatchState::Cancelled && batch.conclusion.as_ref()?.result == BatchResult::Failed;
+    let why = batch.cancelled_by.map_or("it was cancelled", Canceller::reason);
+    is_unsaid.then(|| format!("It stopped early, since {why}."))
+}
+
 fn progress(batch: &Batch) -> Markup {
     let tally = Tally::of(batch);
+    let never_run = batch.episodes.saturating_sub(tally.runs() + batch.running + batch.queued);
     let others = [
         (batch.untried, "missed a fault", ""),
-        (tally.undecided, "with no verdict", "unsure"),
+        (tally.undecided, "inconclusive", "unsure"),
+        (never_run, "with no verdict", "unsure"),
         (batch.running, "running", ""),
         (batch.queued, "queued", ""),
     ];
     html! {
         div.progress { (tally.bar(batch.running, batch.episodes)) }
         div.tiles {
-            (tile(HumanCount(batch.episodes), "episodes", ""))
+            (tile(HumanCount(batch.episodes), plural(batch.episodes, "episode", "episodes"), ""))
             (tile(HumanCount(tally.passed), "passed", if tally.passed > 0 { "good" } else { "" }))
             (tile(HumanCount(tally.failed), "failed", if tally.failed > 0 { "bad" } else { "" }))
             @for (count, label, class) in others { @if count > 0 { (tile(HumanCount(count), label, class)) } }
@@ -173,11 +183,12 @@ fn episode_rows(batch: &Batch, episodes: &[(String, Tally)]) -> Markup {
                 td { (tally.bar(0, tally.runs())) }
                 (count_cell(tally.passed, ""))
                 (count_cell(tally.failed, "bad"))
+                (count_cell(tally.untried, "unsure"))
                 (count_cell(tally.undecided, "unsure"))
             }
         }
     };
-    table(&["Episode", "Outcomes", "#Passed", "#Failed", "#No verdict"], rows)
+    table(&["Episode", "Outcomes", "#Passed", "#Failed", "#Missed a fault", "#Inconclusive"], rows)
 }
 
 fn running_rows(running: &[Cluster]) -> Markup {

@@ -21,6 +21,8 @@ pub struct Query {
     pub cause: Option<String>,
     /// An episode's, or that of a row of the history.
     pub name: Option<String>,
+    /// Text in a verdict's name.
+    pub q: Option<String>,
     pub outcome: Option<Outcome>,
     /// The first verdict's number.
     pub from: Option<u64>,
@@ -60,7 +62,7 @@ pub fn view(viewer: &Viewer, query: &Query, batch: &Batch, rows: &[Row]) -> Mark
             h1 { (title) }
             form role="search" {
                 @if let Some(cause) = &query.cause { input type="hidden" name="cause" value=(cause); }
-                input type="search" name="name" value=[&query.name] aria-label="Episode" placeholder="an episode's name";
+                input type="search" name="q" value=[query.q.as_ref().or(query.name.as_ref())] aria-label="Episode" placeholder="part of a name";
                 select name="outcome" aria-label="Outcome" {
                     option value="" { "any outcome" }
                     @for outcome in OUTCOMES { option selected[query.outcome == Some(outcome)] { (word(outcome)) } }

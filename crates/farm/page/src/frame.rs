@@ -57,6 +57,7 @@ fn document(title: &str, bar: Markup, main: Markup) -> Markup {
                 a.skip href="#main" { "Skip to the content" }
                 header { a.brand href="/" { img src=(icon) alt=""; "Lockstep" } (bar) }
                 p #offline role="alert" hidden { "The farm does not answer. This is what it last said, and the page keeps asking." }
+                p #held role="status" hidden { "The part with the selected text is out of date. Clear the selection to see what is new." }
                 main #main { (main) }
             }
         }

@@ -88,6 +88,8 @@ pub struct Page {
     pub next: Option<Position>,
     /// It ends there for lack of time, and not of room.
     pub is_cut_short: bool,
+    /// It ends where the log does for now, and its episode is running.
+    pub is_growing: bool,
 }
 
 /// `members` has the names by index.
@@ -142,7 +144,8 @@ fn lines(id: ClusterId, query: &Query, members: &[&String], record: &Record, pag
         // A fault comes before the lines of its own moment, and an exit after them.
         let at =
             Position { at_ns: event.at_ns, member: if event.kind == EventKind::Exit { u16::MAX } else { 0 }, step: 0 };
-        (at, html! { div.event.bad[matches!(event.kind, EventKind::Fault | EventKind::Exit)].wanted[wanted == Some(at)] { span { (stamp(at.at_ns)) } b {} samp { (event.text) } } })
+        let is_bad = matches!(event.kind, EventKind::Fault | EventKind::Exit) && !event.text.ends_with(" exited with 0");
+        (at, html! { div.event.bad[is_bad].wanted[wanted == Some(at)] { span { (stamp(at.at_ns)) } b {} samp { (event.text) } } })
     });
     let printed = page.lines.iter().map(|(at, line)| {
         let row = html! {
@@ -162,8 +165,10 @@ fn lines(id: ClusterId, query: &Query, members: &[&String], record: &Record, pag
         div.log.ending[matches!(part, Some(Part::Before(_)))] tabindex="0" role="region" aria-label="Lines" {
             div #lines { @for (_, row) in rows { (row) } }
         }
-        div #rest data-next=[later.as_ref().filter(|_| page.is_cut_short && pattern.is_some())] {
-            @if let Some(at) = page.next.filter(|_| page.is_cut_short) {
+        div #rest data-next=[later.as_ref().filter(|_| (page.is_cut_short || page.is_growing) && pattern.is_some())] data-growing[page.is_growing] {
+            @if page.is_growing {
+                p.empty role="status" { "Searched all that it has printed so far. The episode is still running." }
+            } @else if let Some(at) = page.next.filter(|_| page.is_cut_short) {
                 p.empty role="status" { "Read up to " (stamp(at.at_ns)) "s so far." }
             } @else if pattern.is_some() && page.next.is_none() {
                 p.empty role="status" { "Searched to the end of the log." }
@@ -173,7 +178,7 @@ fn lines(id: ClusterId, query: &Query, members: &[&String], record: &Record, pag
             (pager([
                 ("Start", page.has_earlier.then(|| Query { from: Some("0".to_owned()), ..same.clone() }.link(id))),
                 ("Earlier", earlier),
-                ("Later", later),
+                ("Later", later.filter(|_| !page.is_growing)),
                 ("End", page.next.filter(|_| pattern.is_none()).map(|_| plain.link(id))),
             ]))
         }

@@ -75,6 +75,10 @@ pub fn tile(value: impl Display, label: &str, class: &str) -> Markup {
     html! { div.tile.(class) { strong { (value) } span { (label) } } }
 }
 
+pub fn plural<'a>(count: u64, one: &'a str, many: &'a str) -> &'a str {
+    if count == 1 { one } else { many }
+}
+
 /// A zero is faint, and any other count has this class.
 pub fn count_cell(count: u64, class: &str) -> Markup {
     html! { td.number.(if count == 0 { "faint" } else { class }) { (HumanCount(count)) } }

@@ -3,7 +3,7 @@
 use crate::{
     batch::cause_words,
     links,
-    parts::{bar, card, count_cell, empty, table, tile},
+    parts::{bar, card, count_cell, empty, plural, table, tile},
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
@@ -15,8 +15,8 @@ pub fn report(status: &SearchStatus) -> Markup {
     let (found, hidden) = (status.findings.len(), status.outcomes.without_verdict() - status.outcomes.running);
     html! {
         div.tiles {
-            (tile(found, "distinct failures", if found > 0 { "bad" } else { "" }))
-            (tile(HumanCount(status.branches), "branches", ""))
+            (tile(found, plural(found as u64, "distinct failure", "distinct failures"), if found > 0 { "bad" } else { "" }))
+            (tile(HumanCount(status.branches), plural(status.branches, "branch", "branches"), ""))
             (tile(HumanCount(hidden), "with no verdict", if hidden > 0 { "unsure" } else { "" }))
             (tile(HumanCount(status.signs), "signs", ""))
         }

@@ -38,11 +38,15 @@ async fn ping(Extension(leader): Leading, headers: HeaderMap) -> impl IntoRespon
 
 /// List the agents
 #[utoipa::path(get, path = "/v1/hosts", params(HostQuery), responses((status = 200, body = Vec<Host>), Failure))]
-async fn list_hosts(Extension(leader): Leading, Query(query): Query<HostQuery>) -> Reply<Json<Vec<Host>>> {
+async fn list_hosts(
+    Extension(leader): Leading,
+    Extension(who): super::rights::Asking,
+    Query(query): Query<HostQuery>,
+) -> Reply<Json<Vec<Host>>> {
     let waited =
         tokio::time::timeout(std::time::Duration::from_secs(20), Hosts::of(&leader).await_up(query.up as usize)).await;
     waited.map_err(|_| ErrorKind::Unavailable.because(format!("fewer than {} hosts are up", query.up)))?;
-    Ok(Json(Hosts::of(&leader).list()))
+    Ok(Json(who.view_of_hosts(Hosts::of(&leader).list())))
 }
 
 /// Move a host's clusters to others and give it no new work, or give it work again

@@ -62,7 +62,16 @@ impl crate::farm::state::Farm {
             return Some(format!("its --jobs allows {jobs} at once"));
         }
         let is_shut_out = held == 0 && !self.clusters.is_empty();
+        let no_open_host = || {
+            let host = self
+                .hosts
+                .values()
+                .min_by_key(|host| (!host.is_open(), !host.can_work()))
+                .filter(|host| !host.is_open())?;
+            Some(format!("no host takes new work, such as {}", host.why_closed()))
+        };
         self.why_capped(&Team::of_batch(id), 1)
+            .or_else(no_open_host)
             .or_else(|| is_shut_out.then(|| "the farm is busy with other work".into()))
     }
 }

@@ -158,6 +158,11 @@ impl<'a> Failures<'a> {
                 && query.name.as_ref().is_none_or(|name| {
                     verdict.name.as_ref() == Some(name) || verdict.row() == *name || title(verdict) == *name
                 })
+                && query
+                    .q
+                    .as_deref()
+                    .map(str::trim)
+                    .is_none_or(|text| title(verdict).contains(text) || verdict.row() == text)
                 && query.cause.as_ref().is_none_or(has)
         };
         let row = |(verdict, seq)| {

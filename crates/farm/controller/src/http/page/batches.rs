@@ -31,7 +31,7 @@ pub async fn farm(Extension(leader): Leading, Extension(who): Asking) -> View {
     let (cores, clusters) = (Hosts::of(&leader).cores(), teams.iter().map(|team| team.clusters).sum());
     teams.retain(|team| who.sees(&team.name));
     let farm = page::farm::Farm {
-        hosts: Hosts::of(&leader).list(),
+        hosts: who.view_of_hosts(Hosts::of(&leader).list()),
         cores,
         clusters,
         sees_all: who.sees_all(),
@@ -43,7 +43,7 @@ pub async fn farm(Extension(leader): Leading, Extension(who): Asking) -> View {
 }
 
 pub async fn hosts(Extension(leader): Leading, Extension(who): Asking) -> View {
-    show(&who, |viewer| page::farm::hosts(viewer, &Hosts::of(&leader).list()))
+    show(&who, |viewer| page::farm::hosts(viewer, &who.view_of_hosts(Hosts::of(&leader).list())))
 }
 
 pub async fn list(

@@ -130,7 +130,8 @@ pub async fn stored(leader: &Leader, status: &Cluster, archive: Arc<Archive>, qu
 /// Hosts can give a log only from some time on, so its end is found by reading up to it.
 pub async fn live(leader: &Arc<Leader>, status: &Cluster, query: &Query) -> Result<Page> {
     let part = query.part()?;
-    let since_ns = if let Part::From(at) = part { at.at_ns } else { 0 };
+    let mut unread = if let Part::From(at) = part { at } else { Position::default() };
+    let since_ns = unread.at_ns;
     let asked = LogQuery { member: query.member.clone(), since_ns, ..LogQuery::default() };
     let mut lines = json_lines::<LogLine>(open_logs(leader.clone(), status.id, asked, true).await?.1);
     let mut filling = Filling::new(Page { has_earlier: since_ns > 0, ..Page::default() }, filter(query)?);
@@ -146,8 +147,12 @@ pub async fn live(leader: &Arc<Leader>, status: &Cluster, query: &Query) -> Resu
             _ => {}
         }
         if !filling.add(last, Line { at_ns, stream, text: text.into() }) {
-            break;
+            return Ok(filling.page);
         }
+        unread = Position { step: last.step + 1, ..last };
+    }
+    if query.find.is_some() {
+        (filling.page.next, filling.page.is_growing) = (Some(unread), true);
     }
     Ok(filling.page)
 }
