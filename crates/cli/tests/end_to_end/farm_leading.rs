@@ -57,7 +57,7 @@ fn replace_a_leader(advertised: usize) {
     let (flags, advertise) = (["--objects", "objects"], format!("http://{}", nodes.controller_address(advertised)));
     let _silent = TcpListener::bind(nodes.controller_address(3)).unwrap();
     let _first = nodes.controller(2, &[&flags[..], &["--advertise", &advertise]].concat());
-    let (_second, _agent) = (nodes.controller(1, &flags), nodes.agent("a", 2));
+    let (_second, _agent) = (nodes.follower(1, &flags, &advertise), nodes.agent("a", 2));
     nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
     let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
 

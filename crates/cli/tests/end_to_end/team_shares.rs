@@ -69,7 +69,7 @@ fn a_batch_supersedes_only_its_own_teams_earlier_ones_with_its_key() {
     submit(&a, "old", "refs/pull/7");
     let states = ["old@a", "other@a", "old@b", "new@a"].map(|batch| nodes.batch(batch)["state"].clone());
     assert_eq!(states, ["cancelled", "running", "running", "running"]);
-    assert!(as_holder(&nodes, &a, &["collect", "old"]).exits(3).stderr.contains("a newer batch superseded it"));
+    assert!(as_holder(&nodes, &a, &["collect", "old"]).exits(4).stderr.contains("a newer batch superseded it"));
 }
 
 #[test]

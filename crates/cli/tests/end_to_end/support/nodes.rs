@@ -81,6 +81,14 @@ impl Nodes {
         running
     }
 
+    /// Starts a controller, and waits until it knows of the leader at this URL, which may be out of its reach.
+    pub fn follower(&self, index: usize, flags: &[&str], leader: &str) -> Running {
+        let running =
+            spawn(self.command(&[&["controller", "--listen", &self.controller_address(index)], flags].concat()));
+        eventually("the controller follows", || self.get(index, "/readyz").filter(|answer| answer.contains(leader)));
+        running
+    }
+
     /// Starts an agent with a machine's worth of cores to itself, and waits until it has joined.
     pub fn agent(&self, name: &str, cores: usize) -> Running {
         let running = spawn(self.command(&["agent", "--name", name, "--data", name, "--cores", &cores.to_string()]));
