@@ -5,7 +5,7 @@ use crate::{
     print::Printer,
 };
 use lockstep_api::Error;
-use lockstep_client::Client;
+use lockstep_client::{Client, Trust};
 use lockstep_packing::upload::Shelf;
 use std::{collections::BTreeSet, sync::Mutex};
 
@@ -18,6 +18,9 @@ pub struct Connection {
     /// The farm's token
     #[arg(long, env = "LOCKSTEP_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// Whose certificate to accept: the farm's own, or behind an Ingress that ends TLS, one that the system trusts
+    #[arg(long, env = "LOCKSTEP_TRUST", default_value = "farm", value_parser = ["farm", "system"])]
+    trust: String,
 }
 
 impl Connection {
@@ -36,7 +39,8 @@ impl Connection {
         })?;
         let token = self.token.as_deref().filter(|token| !token.is_empty());
         let token = token.ok_or_else(|| Exit::BAD_INPUT.because("the farm needs its token: set LOCKSTEP_TOKEN"))?;
-        Ok(Client::new(server, token)?.with_shelf(shelf()).on_wait(say_why))
+        let trust = if self.trust == "system" { Trust::System } else { Trust::Farm };
+        Ok(Client::trusting(server, token, trust)?.with_shelf(shelf()).on_wait(say_why))
     }
 }
 

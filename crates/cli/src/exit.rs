@@ -1,7 +1,7 @@
 //! How a command ends.
 
 use crate::print::{Printer, harmless};
-use lockstep_api::{BatchConclusion, BatchResult, ErrorKind, Outcome};
+use lockstep_api::{BatchConclusion, BatchResult, Canceller, ErrorKind, Outcome};
 use std::{
     fmt::Display,
     io::{self, Write},
@@ -20,6 +20,7 @@ impl Exit {
     pub const FAILED: Self = Self(1);
     pub const BAD_INPUT: Self = Self(2);
     pub const SERVICE: Self = Self(3);
+    pub const SUPERSEDED: Self = Self(4);
     pub const INTERRUPTED: Self = Self(130);
     pub const BROKEN_PIPE: Self = Self(141);
 
@@ -27,10 +28,11 @@ impl Exit {
         Failure { exit: self, message: message.to_string(), kind: None }
     }
 
-    pub fn of_batch(BatchConclusion { result, reason }: &BatchConclusion) -> Result<Self> {
+    pub fn of_batch(BatchConclusion { result, reason }: &BatchConclusion, by: Option<Canceller>) -> Result<Self> {
         let exit = match result {
             BatchResult::Passed => Self::PASSED,
             BatchResult::Failed | BatchResult::Incomplete => Self::FAILED,
+            BatchResult::Cancelled if by == Some(Canceller::Supersede) => Self::SUPERSEDED,
             BatchResult::Undecided | BatchResult::Cancelled => Self::SERVICE,
         };
         reason.as_ref().map_or(Ok(exit), |reason| Err(exit.because(harmless(reason))))

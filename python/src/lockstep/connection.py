@@ -12,6 +12,7 @@ import ssl
 import sys
 import threading
 import time
+import urllib.request
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar
@@ -20,7 +21,7 @@ import httpx
 
 from . import commands
 from .commands import background
-from .controllers import EXTENSIONS, OUT_OF_REACH, PING_GAP_S, REQUEST, Controllers
+from .controllers import FARMS_NAME, OUT_OF_REACH, PING_GAP_S, REQUEST, Controllers
 from .errors import LockstepError
 from .watch import Watches
 
@@ -76,7 +77,12 @@ class Connection:
         for url in plain:
             if not _is_loopback(url.host):
                 raise LockstepError(f"{url} is not on this machine, so it needs https://", "bad_input")
-        if len(plain) < len(servers):
+        self._extensions, self._proxy = FARMS_NAME, None
+        if os.environ.get("LOCKSTEP_TRUST") == "system":
+            self._trust, self._extensions = ssl.create_default_context(), {}
+            if not plain and not urllib.request.proxy_bypass(httpx.URL(servers[0]).host):
+                self._proxy = urllib.request.getproxies().get("https")
+        elif len(plain) < len(servers):
             self._trust.load_verify_locations(cadata=commands.run(["controller", "--print-ca"], self.env).decode())
         self._owner = secrets.token_hex(16)
         self.outlasts_farm = False
@@ -107,9 +113,11 @@ class Connection:
         headers = {"Authorization": f"Bearer {self.env['LOCKSTEP_TOKEN']}"}
         # No renewal may wait for a connection, however many threads wait for their clusters.
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
-        transport = httpx.HTTPTransport(verify=self._trust, limits=limits, socket_options=KEEP_ALIVE, trust_env=False)
+        transport = httpx.HTTPTransport(
+            verify=self._trust, limits=limits, socket_options=KEEP_ALIVE, trust_env=False, proxy=self._proxy
+        )
         self._http = httpx.Client(headers=headers, timeout=timeout, transport=transport, trust_env=False)
-        self._controllers = Controllers(self._http, self._servers)
+        self._controllers = Controllers(self._http, self._servers, self._extensions)
         self._closed = threading.Event()
         self.holds = {path: threading.Event() for path in self.holds}
         self.advances: dict[str, tuple[threading.Lock, set[threading.Event]]] = {}
@@ -133,7 +141,7 @@ class Connection:
         while not self._closed.wait(gap):
             url = f"{self._controllers.choose()}/v1/owners/{self._owner}"
             with contextlib.suppress(httpx.HTTPError):
-                self._http.put(url, timeout=gap, extensions=EXTENSIONS)
+                self._http.put(url, timeout=gap, extensions=self._extensions)
 
     def close(self) -> None:
         _OPEN.discard(self)
@@ -311,7 +319,7 @@ class Connection:
 
         def send() -> tuple[str, int, httpx.Response]:
             server, id = self._controllers.choose(), secrets.randbits(64)
-            request = self._http.build_request(method, f"{server}/v1/{path}", extensions=EXTENSIONS, **options)
+            request = self._http.build_request(method, f"{server}/v1/{path}", extensions=self._extensions, **options)
             request.headers[REQUEST] = str(id)
             answer = self._controllers.unless_stalled(server, id, lambda: self._http.send(request, stream=stream))
             return server, id, answer

@@ -13,7 +13,7 @@ import httpx
 T = TypeVar("T")
 
 # A farm's certificate comes from its token, and has this name whatever its address.
-EXTENSIONS = {"sni_hostname": "lockstep.invalid"}
+FARMS_NAME = {"sni_hostname": "lockstep.invalid"}
 # A controller that answered this lately is used without a question.
 TRUST_S = 1.0
 # Longer than a takeover. After this, the request itself finds out what is wrong.
@@ -47,8 +47,8 @@ def _begin(work: Callable[[], T]) -> Future[T]:
 
 
 class Controllers:
-    def __init__(self, http: httpx.Client, urls: list[str]) -> None:
-        self.urls = urls
+    def __init__(self, http: httpx.Client, urls: list[str], extensions: dict[str, str]) -> None:
+        self.urls, self._extensions = urls, extensions
         self._http = http
         self._chosen, self._trusted_until = urls[0], 0.0
         self._led_at = self._pinged_at = 0.0
@@ -81,7 +81,7 @@ class Controllers:
 
     def _is_led(self, url: str) -> bool:
         with contextlib.suppress(httpx.HTTPError):
-            answer = self._http.get(f"{url}/v1/ping", timeout=STALL_S, extensions=EXTENSIONS)
+            answer = self._http.get(f"{url}/v1/ping", timeout=STALL_S, extensions=self._extensions)
             return answer.is_success and LEADERLESS not in answer.headers
         return False
 
@@ -100,7 +100,7 @@ class Controllers:
 
     def _has(self, url: str, request: int) -> bool | None:
         with contextlib.suppress(httpx.HTTPError):
-            answer = self._http.get(f"{url}/v1/requests/{request}", timeout=STALL_S, extensions=EXTENSIONS)
+            answer = self._http.get(f"{url}/v1/requests/{request}", timeout=STALL_S, extensions=self._extensions)
             return {b"true": True, b"false": False}.get(answer.content)
         return None
 
@@ -111,7 +111,7 @@ class Controllers:
         def ask(url: str) -> str | None:
             with contextlib.suppress(httpx.HTTPError):
                 while (left_s := deadline - time.monotonic()) > 0:
-                    answer = self._http.get(f"{url}/{path}", timeout=left_s, extensions=EXTENSIONS)
+                    answer = self._http.get(f"{url}/{path}", timeout=left_s, extensions=self._extensions)
                     if answer.status_code not in OUT_OF_REACH:
                         return url
                     time.sleep(CHOICE_GAP_S)

@@ -20,7 +20,7 @@ from .errors import ClusterEnded, LockstepError
 from .models import Batch, FailureGroup, Host, Moment, Report, Retry, Right, Search, Status, Team, Token
 
 # The exit codes that sum up a batch's reports: one has failed, or could not be finished.
-VERDICTS = (1, 3)
+VERDICTS = (1, 3, 4)
 
 
 class Farm:
@@ -101,6 +101,7 @@ class Farm:
         priority: int | None = None,
         fail_fast: int | None = None,
         supersede: str | None = None,
+        supersede_order: int | None = None,
         cancel_on_disconnect: bool = False,
         seed: int | None = None,
         vars: Mapping[str, object] | None = None,
@@ -116,7 +117,9 @@ class Farm:
         flags = _flags(vars, out=out, repeat=repeat, keep_passes=keep_passes, seed=seed, batch=batch, images=images)
         flags += [f"--label={name}={value}" for name, value in (labels or {}).items()]
         flags += [f"--verdict={name}" for name in ([verdict] if isinstance(verdict, str) else verdict)]
-        flags += _flags(None, priority=priority, fail_fast=fail_fast, supersede=supersede)
+        flags += _flags(
+            None, priority=priority, fail_fast=fail_fast, supersede=supersede, supersede_order=supersede_order
+        )
         flags += ["--cancel-on-disconnect"] * cancel_on_disconnect
         return self._reports("run", *flags, "--", *[os.fspath(episode) for episode in episodes])
 

@@ -196,6 +196,7 @@ impl Results {
             }
             (batch, _) => batch?,
         };
+        let client = &client.outlasting_store();
         destination.prepare()?;
         if batch.search.is_some() {
             return search::Findings { client, id, destination, follow, cancels: false }
@@ -266,6 +267,7 @@ impl Options {
         }
         let (id, brief, cancels) = (batch.id.clone(), self.results.brief, self.place.cancels());
         let temporary = temporary.as_ref();
+        let client = if temporary.is_some() { client } else { &client.outlasting_store() };
         let collection =
             Collection { client, temporary, batch, destination, episodes, numbered, follow: true, brief, cancels };
         let collected = collection.run(printer, cases, interrupt).await;

@@ -39,6 +39,9 @@ pub struct Place {
     /// Cancel the team's running batches that were given the same key, such as the name of a git branch
     #[arg(long, value_name = "KEY")]
     supersede: Option<String>,
+    /// The job's place among those with that key, such as its pipeline's number. A lower one never cancels a higher
+    #[arg(long, value_name = "N", requires = "supersede")]
+    supersede_order: Option<u64>,
     /// Have the farm cancel the batch if this command is killed or cut off for 15 s
     #[arg(long, conflicts_with = "detach")]
     cancel_on_disconnect: bool,
@@ -66,7 +69,15 @@ impl Place {
         let owner = self.cancel_on_disconnect.then(|| keep_renewing(client, name)).transpose()?;
         let (jobs, priority, supersede) = (self.jobs, self.priority, self.supersede.clone());
         let labels = self.labels();
-        let submission = Submission { jobs, priority, supersede, owner, labels, ..submission };
+        let submission = Submission {
+            jobs,
+            priority,
+            supersede,
+            supersede_order: self.supersede_order,
+            owner,
+            labels,
+            ..submission
+        };
         submit(client, self.batch.as_deref(), &submission, interrupt).await
     }
 
@@ -134,7 +145,7 @@ pub async fn submit(
 
 /// A farm keeps a batch that it has accepted, whatever becomes of the command.
 pub fn with_help(mut failure: Failure, id: &str) -> Failure {
-    if failure.exit != Exit::BAD_INPUT {
+    if ![Exit::BAD_INPUT, Exit::SUPERSEDED].contains(&failure.exit) {
         failure.message += &format!("\n help: if the farm accepted the batch, try `lockstep collect {id}`");
     }
     failure

@@ -384,7 +384,7 @@ impl Summary {
             cluster_failed: count(Outcome::ClusterFailed),
             ..batch.clone()
         };
-        let exit = Exit::of_batch(&saved.conclude())?;
+        let exit = Exit::of_batch(&saved.conclude(), batch.cancelled_by)?;
         if exit == Exit::PASSED && conclusion.result != lockstep_api::BatchResult::Passed {
             return Err(Exit::SERVICE.because(format!(
                 "the farm was restored, and not all passed as it ran them again\n help: `lockstep collect {}` gets those runs",

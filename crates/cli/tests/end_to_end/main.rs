@@ -8,6 +8,7 @@ mod backups;
 mod bad_input;
 mod bad_uploads;
 mod callers;
+mod ci_jobs;
 mod commands;
 mod compose;
 mod conclusions;

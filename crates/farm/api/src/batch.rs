@@ -55,6 +55,11 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(min_length = 1, max_length = 1000)]
     pub supersede: Option<String>,
+    /// The age of its job, such as a pipeline's number. Of two batches with the same `supersede`, the lower is cancelled,
+    /// whichever came first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 0, maximum = 9_007_199_254_740_991u64)]
+    pub supersede_order: Option<u64>,
     /// Cancel the batch if this caller stops renewing its lease.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<Owner>,

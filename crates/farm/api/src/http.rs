@@ -19,9 +19,16 @@ pub const MOMENT_HEADER: &str = "lockstep-moment";
 
 /// Comes with the answer to a ping if nobody leads, and the farm can only be read.
 pub const LEADERLESS_HEADER: &str = "lockstep-leaderless";
+/// The [`formats`] that a command reads. A farm that writes others refuses its batches.
+pub const FORMATS_HEADER: &str = "lockstep-formats";
 /// An agent's requests have its host's name, so that each controller knows how many agents reach it.
 pub const AGENT_HEADER: &str = "lockstep-agent";
 
 /// For every pool of connections, so that what a burst opened is soon given back. A pool looks only once in this time,
 /// so one may stay for twice as long.
 pub const IDLE_CONNECTION_LIFE: Duration = Duration::from_secs(10);
+
+/// The versions of episodes and of recordings, which are in every folder of results.
+pub fn formats() -> String {
+    format!("{}.{}", lockstep_episode::FORMAT_VERSION, lockstep_record::recording::format_version())
+}

@@ -38,8 +38,8 @@ pub use error::{Error, ErrorKind, Result};
 pub use failure::{FailureGroup, Resemblance};
 pub use host::{DrainRequest, Host, HostState};
 pub use http::{
-    AGENT_HEADER, CLAIM_HEADER, IDLE_CONNECTION_LIFE, LEADERLESS_HEADER, LIFELINE_HEADER, LOSS_ALLOWED_HEADER,
-    LOST_MEMBERS_HEADER, MOMENT_HEADER, REQUEST_HEADER, TRY_HEADER,
+    AGENT_HEADER, CLAIM_HEADER, FORMATS_HEADER, IDLE_CONNECTION_LIFE, LEADERLESS_HEADER, LIFELINE_HEADER,
+    LOSS_ALLOWED_HEADER, LOST_MEMBERS_HEADER, MOMENT_HEADER, REQUEST_HEADER, TRY_HEADER, formats,
 };
 pub use lock::lock_or_give_up;
 pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};

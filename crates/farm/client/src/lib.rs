@@ -18,7 +18,9 @@ use futures_util::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use lockstep_api::{AGENT_HEADER, ByteStream, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, MOMENT_HEADER, TRY_HEADER};
+use lockstep_api::{
+    AGENT_HEADER, ByteStream, FORMATS_HEADER, IDLE_CONNECTION_LIFE, LIFELINE_HEADER, MOMENT_HEADER, TRY_HEADER,
+};
 use lockstep_api::{
     BATCH_STAMP, Error, ErrorKind, Result,
     socket::{self, FrameSink, FrameStream, Socket},
@@ -64,6 +66,15 @@ const RETRY_GAP: Duration = Duration::from_millis(200);
 /// How Linux, HTTP and TLS each say that the peer has hung up. The HTTP client wraps them all in one type.
 const HANG_UPS: [&str; 5] = ["reset by peer", "Broken pipe", "closed before message", "handshake eof", "close_notify"];
 
+/// Whose certificate a client accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// The farm's own, which the token names.
+    Farm,
+    /// One that this machine trusts for the URL's host, as a browser would. `HTTPS_PROXY` is followed.
+    System,
+}
+
 /// A connection to a farm. Clones share it.
 #[derive(Clone)]
 pub struct Client {
@@ -83,6 +94,8 @@ pub struct Client {
     routes: Arc<objects::Routes>,
     token: Arc<str>,
     is_agents: bool,
+    trust: Trust,
+    outlasts_store: bool,
     /// Is told why a request keeps waiting.
     on_wait: fn(&Error),
     shelf: Shelf,
@@ -94,23 +107,38 @@ pub struct Client {
 impl Client {
     /// `servers` is one controller's URL, or several with commas between them. Nothing is sent yet.
     pub fn new(servers: &str, token: &str) -> Result<Self> {
-        Self::with_headers(servers, token, header::HeaderMap::new())
+        Self::trusting(servers, token, Trust::Farm)
+    }
+
+    pub fn trusting(servers: &str, token: &str, trust: Trust) -> Result<Self> {
+        let formats = HeaderValue::from_str(&lockstep_api::formats()).expect("it has only digits and dots");
+        Self::with_headers(
+            servers,
+            token,
+            trust,
+            [(HeaderName::from_static(FORMATS_HEADER), formats)].into_iter().collect(),
+        )
     }
 
     /// The same, for the agent of this host.
     pub fn for_agent(servers: &str, token: &str, host: &str) -> Result<Self> {
         let host = HeaderValue::from_str(host).map_err(|error| ErrorKind::BadInput.because(error))?;
         let headers = [(HeaderName::from_static(AGENT_HEADER), host)].into_iter().collect();
-        Ok(Self { is_agents: true, ..Self::with_headers(servers, token, headers)? })
+        Ok(Self { is_agents: true, ..Self::with_headers(servers, token, Trust::Farm, headers)? })
     }
 
-    fn with_headers(servers: &str, token: &str, headers: header::HeaderMap) -> Result<Self> {
+    fn with_headers(servers: &str, token: &str, trust: Trust, headers: header::HeaderMap) -> Result<Self> {
         let servers = servers.split(',').map(parse_server).collect::<Result<_>>()?;
         let tls = tls::api_client_config(token);
         let builder = || {
-            reqwest::Client::builder()
-                .tls_backend_preconfigured(tls.clone())
-                .no_proxy()
+            let builder = match trust {
+                Trust::Farm => reqwest::Client::builder().tls_backend_preconfigured(tls.clone()).no_proxy(),
+                Trust::System => {
+                    let _ = tls::provider().install_default();
+                    reqwest::Client::builder().http1_only()
+                }
+            };
+            builder
                 .default_headers(headers.clone())
                 .pool_idle_timeout(IDLE_CONNECTION_LIFE)
                 .connect_timeout(CONNECT_TIMEOUT)
@@ -131,6 +159,8 @@ impl Client {
             routes: Arc::default(),
             token: token.into(),
             is_agents: false,
+            trust,
+            outlasts_store: false,
             on_wait: |_| {},
             shelf: Shelf::default(),
             lent: None,
@@ -145,7 +175,7 @@ impl Client {
 
     /// The same farm over other connections. A connection works only while the runtime that opened it does.
     pub fn apart(&self) -> Result<Self> {
-        Self::new(&Vec::from_iter(self.servers.iter().map(Url::as_str)).join(","), &self.token)
+        Self::trusting(&Vec::from_iter(self.servers.iter().map(Url::as_str)).join(","), &self.token, self.trust)
     }
 
     /// The same, with another token of the same farm.
@@ -156,6 +186,11 @@ impl Client {
     /// Has this called with the reason, each time that a request which has long been waiting is sent again.
     pub fn on_wait(self, on_wait: fn(&Error)) -> Self {
         Self { on_wait, ..self }
+    }
+
+    /// For the results of a batch that the farm has accepted. It waits for a leader for an hour, while a controller answers.
+    pub fn outlasting_store(&self) -> Self {
+        Self { outlasts_store: true, ..self.clone() }
     }
 
     /// Keeps large uploads here, for later commands.
@@ -231,7 +266,10 @@ impl Client {
             let never_left = error.is_connect();
             let error = Error::from(error);
             if error.message.contains("invalid peer certificate") {
-                return Err(ErrorKind::Unauthorized.because("the token is not this farm's: its certificate differs"));
+                return Err(ErrorKind::Unauthorized.because(match self.trust {
+                    Trust::Farm => "the token is not this farm's: its certificate differs\n help: behind an Ingress or a proxy that ends TLS, set LOCKSTEP_TRUST=system".to_owned(),
+                    Trust::System => format!("this machine does not trust the server's certificate: {error}"),
+                }));
             }
             self.hung_up.fetch_or(HANG_UPS.iter().any(|words| error.message.contains(words)), Ordering::Relaxed);
             if !never_left || left == 0 {

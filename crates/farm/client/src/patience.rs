@@ -11,6 +11,8 @@ use tokio::time::{Instant, sleep};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// What has failed for this long, with a leader all the while, has no outage to blame.
 const LONGEST_FAILURE: Duration = Duration::from_secs(600);
+/// How long a caller whose batch the farm has accepted waits for a leader, while some controller answers.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(3600);
 /// A shorter wait is no news, since a change of leader takes some seconds.
 const NOTABLE_WAIT: Duration = Duration::from_secs(10);
 const PING_GAP: Duration = Duration::from_secs(1);
@@ -84,16 +86,30 @@ impl Client {
     async fn repeat_within<T, F: Future<Output = Result<T>>>(
         &self,
         longest_failure: Duration,
-        attempt: impl FnMut() -> F,
+        mut attempt: impl FnMut() -> F,
     ) -> Result<T> {
         let mut untried = self.servers.len();
-        let may_pass = |error: &Error| {
+        let mut may_pass = |error: &Error| {
             untried = untried.saturating_sub(1);
             error.kind == ErrorKind::Unavailable
                 && (untried > 0 || self.answered.load(Relaxed) || self.hung_up.load(Relaxed))
         };
+        let mut outage = None;
         let leader_answers = || async { !self.is_agents && self.leader_answers().await };
-        repeat(attempt, may_pass, leader_answers, self.on_wait, longest_failure).await
+        loop {
+            match repeat(&mut attempt, &mut may_pass, leader_answers, self.on_wait, longest_failure).await {
+                Err(error)
+                    if self.outlasts_store
+                        && may_pass(&error)
+                        && outage.get_or_insert_with(Instant::now).elapsed() < LONGEST_OUTAGE
+                        && !leader_answers().await
+                        && self.controller_answers().await =>
+                {
+                    (self.on_wait)(&error)
+                }
+                done => return done,
+            }
+        }
     }
 
     /// Repeats something that must not happen twice, for as long as the farm says that it has not.
@@ -102,6 +118,15 @@ impl Client {
         attempt: impl FnMut() -> F,
     ) -> Result<T> {
         repeat(attempt, Error::is_of_silent_host, || self.leader_answers(), self.on_wait, LONGEST_FAILURE).await
+    }
+
+    async fn controller_answers(&self) -> bool {
+        let ask = |server: &reqwest::Url| {
+            self.http.get(server.join("/healthz").expect("an HTTP URL has a path")).timeout(STALL).send()
+        };
+        FuturesUnordered::from_iter(self.servers.iter().map(ask))
+            .any(|it| ready(it.is_ok_and(|it| it.status().is_success())))
+            .await
     }
 
     async fn leader_answers(&self) -> bool {

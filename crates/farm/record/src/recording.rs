@@ -20,6 +20,10 @@ pub const EPISODE_FILE: &str = "episode.json";
 pub const DRAFT_FILE: &str = ".draft";
 const FORMAT: &str = "lockstep-recording-4";
 
+pub fn format_version() -> &'static str {
+    FORMAT.trim_start_matches("lockstep-recording-")
+}
+
 /// One part's share of a recording.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {

@@ -113,7 +113,8 @@ impl Findings<'_> {
 
     /// Saves what was found. The inner result is what the search comes to.
     async fn save(&self, printer: Printer, cases: &mut Cases, has_time: bool) -> Result<Result<Exit>> {
-        let (state, status) = (self.client.batch(self.id).await?.state, self.client.search(self.id).await?);
+        let lockstep_api::Batch { state, cancelled_by, .. } = self.client.batch(self.id).await?;
+        let status = self.client.search(self.id).await?;
         let (out, is_search) = (&self.destination.out, matches!(status.goal, Goal::All | Goal::First));
         let (mut runs, files) = (self.kept_runs(&status).await?, FILES);
         if has_time {
@@ -154,7 +155,7 @@ impl Findings<'_> {
             }
             // A retry passes in spite of failures that the old programs had too.
             if !run.is_failure
-                || Exit::of_batch(&lockstep_search::conclude(&status, state))
+                || Exit::of_batch(&lockstep_search::conclude(&status, state), cancelled_by)
                     .is_ok_and(|exit| exit != Exit::PASSED || status.retry.is_none())
             {
                 cases.add(&finished)?;
@@ -191,7 +192,7 @@ impl Findings<'_> {
         if !losses.is_empty() {
             return Err(Exit::SERVICE.because(losses.join("\n")));
         }
-        let exit = Exit::of_batch(&lockstep_search::conclude(&status, state));
+        let exit = Exit::of_batch(&lockstep_search::conclude(&status, state), cancelled_by);
         if matches!(exit, Ok(Exit::PASSED)) && status.goal != Goal::Shrink {
             cases.add_pass(&status.name, &text);
         }

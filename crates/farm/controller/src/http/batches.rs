@@ -92,6 +92,9 @@ async fn list_batches(
     Ok((Extension(Committed), Json(batches.into_iter().map(|batch| for_caller(&leader, &who, batch)).collect())))
 }
 
+const OTHER_VERSION: &str =
+    "this command is of another version than the farm, and could not read the results: install the farm's version";
+
 /// Queue a batch
 ///
 /// It is durable once this answers. The same submission under the same id is not run again.
@@ -101,12 +104,24 @@ async fn submit_batch(
     Extension(leader): Leading,
     BatchKey(key): BatchKey,
     Extension(who): Asking,
+    headers: axum::http::HeaderMap,
     Json(text): Json<Box<RawValue>>,
 ) -> Reply<Json<Batch>> {
+    let formats = headers.get(lockstep_api::FORMATS_HEADER);
+    if formats.is_some_and(|formats| *formats != lockstep_api::formats()) {
+        Err(ErrorKind::BadInput.because(OTHER_VERSION))?;
+    }
     // A large one takes seconds, in which the leader must renew its lease and hear its hosts.
     let parsed = tokio::task::spawn_blocking(move || Json::from_bytes(text.get().as_bytes())).await?;
     let Json::<Submission>(mut submission) =
         parsed.map_err(|rejection| ErrorKind::BadInput.because(rejection.body_text()))?;
+    // Commands up to 0ff946fc name no formats. Only they both number their tries and write earlier episodes.
+    if formats.is_none()
+        && headers.contains_key(lockstep_api::TRY_HEADER)
+        && submission.episodes.iter().any(|it| it.predates(5))
+    {
+        Err(ErrorKind::BadInput.because(OTHER_VERSION))?;
+    }
     let team = lockstep_api::Team::of_batch(&key);
     let files = if team.is_operator() { Vec::new() } else { Vec::from_iter(uploads_of(&mut submission.episodes)) };
     leader.check_sees_files(&who, &files).await?;

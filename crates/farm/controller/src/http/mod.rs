@@ -16,6 +16,7 @@ mod output;
 pub mod page;
 mod parcels;
 mod proxy;
+mod readiness;
 mod replay;
 mod rights;
 mod snapshots;
@@ -144,7 +145,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route_layer(middleware::from_fn(in_hand::note))
         .route_layer(middleware::from_fn_with_state(controller.clone(), rights::recognize))
         .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(ready).with_state(controller.clone()))
+        .route("/readyz", get(readiness::tell).with_state(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
         .merge(page.clone());
     let is_loopback = listener.local_addr()?.ip().is_loopback();
@@ -278,15 +279,6 @@ async fn write_before_failing(ConnectInfo(peer): ConnectInfo<listener::Peer>, re
         }
     };
     response.map(|body| Body::from_stream(body.into_data_stream().or_else(fail)))
-}
-
-async fn ready(State(controller): State<Arc<Controller>>) -> (StatusCode, String) {
-    match &*controller.role.borrow() {
-        Role::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "no leader\n".to_owned()),
-        Role::Refusing { why, .. } => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")),
-        Role::Following { url } => (StatusCode::OK, format!("following {url}\n")),
-        Role::Leading(_) => (StatusCode::OK, "leading\n".to_owned()),
-    }
 }
 
 async fn metrics(State(controller): State<Arc<Controller>>) -> impl IntoResponse {

@@ -3,7 +3,7 @@
 use super::{Batches, verdicts::Verdicts};
 use crate::farm::{
     orders::Subject,
-    state::{Batch, Farm},
+    state::{Batch, BatchRecord, Farm},
 };
 use lockstep_api::{self as api, BatchState, Canceller, Result, Team};
 use std::time::Duration;
@@ -38,12 +38,21 @@ impl Batches<'_> {
         }
     }
 
-    pub(super) fn supersede(self, farm: &mut Farm, team: &Team, key: &str) {
-        let alike = farm.batches.iter().filter(|(_, batch)| batch.record.supersede.as_deref() == Some(key));
-        let older = alike.filter(|(id, batch)| batch.record.ended_at_s.is_none() && Team::of_batch(id) == *team);
-        for id in Vec::from_iter(older.map(|(id, _)| id.clone())) {
+    /// Cancels the batches that a new one supersedes. If that is itself of an older job, it cancels none, and says so with `false`.
+    pub(super) fn supersede(self, farm: &mut Farm, team: &Team, new: &BatchRecord) -> bool {
+        let Some(key) = &new.supersede else { return true };
+        let alike = || {
+            farm.batches
+                .iter()
+                .filter(|(id, it)| it.record.supersede.as_ref() == Some(key) && Team::of_batch(id) == *team)
+        };
+        if new.supersede_order.is_some() && alike().any(|(_, it)| it.record.supersede_order > new.supersede_order) {
+            return false;
+        }
+        for id in Vec::from_iter(alike().filter(|(_, it)| it.record.ended_at_s.is_none()).map(|(id, _)| id.clone())) {
             self.begin_cancel(farm, &id, Some(Canceller::Supersede));
         }
+        true
     }
 
     /// Counts this much time against the owners that have not renewed their leases in it.

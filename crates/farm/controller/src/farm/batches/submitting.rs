@@ -64,6 +64,7 @@ impl Batches<'_> {
             cancelled_by: None,
             priority: submission.priority.unwrap_or(0),
             supersede: submission.supersede.clone(),
+            supersede_order: submission.supersede_order,
             outcomes: BTreeMap::new(),
             sweeps: <_>::default(),
             conclusion: None,
@@ -96,9 +97,8 @@ impl Batches<'_> {
         let farm = &mut *self.leader.farm();
         batch.queue.iter_mut().for_each(|queue| queue.served = farm.agenda.served.advance());
         // That comes first, so that a caller who must ask the next leader again leaves none running.
-        if let Some(key) = batch.record.supersede.as_ref().filter(|_| !farm.batches.contains_key(id)) {
-            self.supersede(farm, &api::Team::of_batch(id), key);
-        }
+        let is_outdated =
+            !farm.batches.contains_key(id) && !self.supersede(farm, &api::Team::of_batch(id), &batch.record);
         match farm.batches.entry(id.to_owned()) {
             Entry::Vacant(new) => {
                 batch.uncommitted.stage(Change::Submitted);
@@ -110,6 +110,9 @@ impl Batches<'_> {
             }
             Entry::Occupied(old) if old.get().record.submission == digest => {}
             Entry::Occupied(_) => return Err(ErrorKind::Conflict.because(format!("another batch has the id {id}"))),
+        }
+        if is_outdated {
+            self.begin_cancel(farm, id, Some(api::Canceller::Supersede));
         }
         Ok(())
     }

@@ -58,6 +58,8 @@ pub struct BatchRecord {
     pub priority: i32,
     #[serde(default)]
     pub supersede: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub supersede_order: Option<u64>,
     /// How many verdicts have each outcome. Until the batch ends, the store has more after those that this counts.
     pub outcomes: BTreeMap<Outcome, u64>,
     /// Of the same verdicts.
