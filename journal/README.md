@@ -110,6 +110,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Naming a failure by its cause](naming-failures.md)
 - [Grouping a night's failures](grouping-failures.md)
 - [A page that opens at any size](web-page.md)
+- [What a CI job needs of a farm](ci-jobs-on-a-farm.md): an Ingress, an outage of the store, superseded jobs and commands of another version.
 - [Shrinking faults that depend on time](shrinking.md)
 - [Checking a fix](retry.md)
 - [Finding the moment at which a failure became likely](why.md)

@@ -17,6 +17,8 @@ import httpx
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
+import lockstep
+
 MARKUP = "</samp><img src=x onerror=alert(1)><b>&amp;"
 EPISODE = f"""
 name = "kv"
@@ -540,3 +542,20 @@ def test_a_controller_that_stands_still_is_reported_and_the_page_goes_on(tmp_pat
             os.kill(controller, signal.SIGCONT)
         site.lockstep("run", write(site, "ok", "true"), "--batch=after", "--detach")
         expect(page.get_by_role("link", name="after")).to_be_visible(timeout=60_000)
+
+
+def test_python_passes_a_proxy_that_ends_tls(site: Site, monkeypatch: pytest.MonkeyPatch, port: int) -> None:
+    make = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=ingress"
+    extensions = ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
+    subprocess.run([*make.split(), *extensions], cwd=site.folder, check=True)
+    front = f"OPENSSL-LISTEN:{port},bind=127.0.0.1,reuseaddr,fork,cert=cert.pem,key=key.pem,verify=0"
+    url, back = f"https://127.0.0.1:{port}", site.ready["server"].replace("http://", "TCP:")
+    for name, value in {"LOCKSTEP_TRUST": "system", "SSL_CERT_FILE": site.folder / "cert.pem", "NO_PROXY": "*"}.items():
+        monkeypatch.setenv(name, str(value))
+    with subprocess.Popen(["socat", front, back], cwd=site.folder) as proxy:
+        try:
+            subprocess.run(["curl", "-ksf", "--retry", "8", "--retry-connrefused", f"{url}/readyz"], check=True)
+            with lockstep.Farm(url, site.ready["token"]) as farm:
+                assert "wed" in [batch.id for batch in farm.batches()]
+        finally:
+            proxy.terminate()

@@ -1,0 +1,13 @@
+# What a CI job needs of a farm
+
+Trials of 0ff946fc with stand-ins for a company's set-up found five ways in which a sound CI job went red, or paid for nothing. `ci_jobs.rs` has a test for each.
+
+| problem, as measured | chosen | rejected, and why |
+|---|---|---|
+| Behind a relay that ends TLS, commands said "the token is not this farm's" | The caller declares `LOCKSTEP_TRUST=system`, and the refusal names that | *Accepting either certificate.* The farm's own token would then go to whoever has a public certificate for the name, and the manual promises that each end knows that the other has the token. Python would also have to try two server names, since an Ingress routes by the real one and the farm's certificate has `lockstep.invalid` |
+| In an outage of the store of 120 s, 45 of 85 `run` commands exited with 3, though the farm lost nothing | Once its batch is accepted, a command waits for up to an hour while any controller answers `/healthz` | *A longer patience for all commands.* A farm that is gone looks different from one that waits for its store, and should still be reported in a minute. *A flag.* The default would have stayed wrong |
+| A superseded job exited with 3, as in an outage, and a late job of an older change cancelled the newer | Exit code 4, and `--supersede-order N` | *Ordering by when the command began, or by the commit's date.* A job that is run again begins late, and a rebase changes dates. Only the CI system knows. Ended batches count too, so that an old job cannot run once the new one is done |
+| 0ff946fc's `run` had its whole batch run on a later farm, and then could not read `episode.json` | Commands send the versions of episodes and recordings that they read, and the farm refuses others | *Refusing every earlier episode.* Programs that use the API may go on writing those. Released commands send no such header, so they are known by numbering their tries, which only the internals describe, together with an earlier episode. *Comparing builds.* Every patch would lock all callers out |
+| A follower whose leader advertised a name that did not resolve was ready, and every call through it took 60 s and failed | `/readyz` asks the leader, and waits 0.8 s | *Remembering the last forwarded request's fate.* A controller that is not ready gets no requests, so it would never learn better |
+
+The leader's own readiness does not touch the store. It stops leading within its lease if the store is away, and a probe needs no token, so it should cost no request to S3.
