@@ -1,4 +1,4 @@
-"""Helps a driver that runs in a member: faults, commands in other members, waiting, and histories of operations.
+"""Helps a driver that runs in a member: faults, commands in other members, waiting, histories and workloads.
 
 It needs only the standard library. Every member has it in ``/run/lockstep``, so put that folder on ``PYTHONPATH``.
 """
@@ -6,21 +6,20 @@ It needs only the standard library. Every member has it in ``/run/lockstep``, so
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import itertools
 import json
 import os
+import random
 import subprocess
 import sys
 import threading
 import time
-import weakref
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Hashable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar, cast
+from typing import Any, NamedTuple, NoReturn, TypeVar, cast
 
-__all__ = ["History", "branch", "exec", "fault", "say", "sleep_until", "wait_for"]
+__all__ = ["History", "NotDone", "Operation", "branch", "exec", "fault", "say", "sleep_until", "wait_for"]
 
 _FOLDER = Path("/run/lockstep")
 T = TypeVar("T")
@@ -116,29 +115,51 @@ def wait_for(
         time.sleep(every)
 
 
-class History:
-    """Records operations on keys, from any threads and forked processes, to have them checked for linearizability.
+class NotDone(Exception):
+    """Raise it from an operation that certainly took no effect."""
 
-    Each method takes the function that does the operation. If that raises, the exception passes through, and a write
-    counts as one that may take effect at any later time, or never. If it gives an awaitable, so does the method.
-    An exception of a type in ``failed_on`` says that the operation certainly took no effect.
-    Values are whatever JSON holds, and every key starts as ``None``. All writers must use the one history.
+
+class Operation(NamedTuple):
+    """What a workload asks a client to do. Only a register's has a ``key``."""
+
+    f: str
+    value: Any = None
+    key: str | None = None
+
+
+class History:
+    """Records operations as they happen, from any threads and forked processes, to have them checked against a model.
+
+    Each method takes the function that does the operation. If that raises, the exception passes through, and the
+    operation may take effect at any later time, or never. If it gives an awaitable, so does the method.
+    ``NotDone``, or an exception of a type in ``failed_on``, says that the operation certainly took no effect.
+    Values are whatever JSON holds. Members that use one name share one history.
     """
 
     def __init__(
-        self, name: str = "the history", *, failed_on: type[Exception] | tuple[type[Exception], ...] = ()
+        self,
+        name: str = "the history",
+        *,
+        model: str | None = None,
+        level: str | None = None,
+        failed_on: type[Exception] | tuple[type[Exception], ...] = (),
+        recovers_within: float | None = None,
+        total: int | None = None,
     ) -> None:
-        self._name, self._failed_on = name, failed_on
-        # One that certainly failed is `None`.
-        self._operations: dict[str, tuple[str, dict[str, Any] | None]] = {}
-        # From the first fork on, every process appends its changes here, and reads the others'.
-        self._shared: int | None = None
-        self._read_bytes = 0
-        # A child that is not forked imports the main module again, and so gets a history that nobody checks.
+        self._name, self._model = name, model or "register"
+        named = failed_on if isinstance(failed_on, tuple) else (failed_on,)
+        self._failed_on: tuple[type[Exception], ...] = (NotDone, *named)
+        self._settings = {"model": self._model, "level": level, "recovers_within": recovers_within, "total": total}
+        # With no model it is checked apart from the member's other histories, and only on request.
+        self._instance = None if model else os.urandom(4).hex()
+        self._is_open = False
+        # The clients that wait for an operation.
+        self._busy: dict[object, object] = {}
+        # A child that is not forked imports the main module again, and so gets an instance that nobody checks.
         processes = sys.modules.get("multiprocessing")
-        self._is_stray = bool(processes and getattr(processes.current_process(), "_inheriting", False))
-        with _lock:
-            _histories.add(self)
+        self._is_stray = bool(not model and processes and getattr(processes.current_process(), "_inheriting", False))
+        if model:
+            self._note(type="open", **self._settings)
 
     def __copy__(self) -> History:
         return self
@@ -146,131 +167,273 @@ class History:
     def __reduce__(self) -> NoReturn:
         raise TypeError(f"nobody would check a copy of {self._name}; let forked processes inherit it")
 
-    def write(self, key: Hashable, value: object, do: Callable[[], T]) -> T:
-        action = _frozen({"write": value})
-        return self._change(key, action, do, lambda _: action)
+    def write(self, key: Hashable, value: object, do: Callable[[], T], **who: str | int | None) -> T:
+        return self.perform("write", value, do, key=key, **who)
 
-    def compare_and_set(self, key: Hashable, old: object, new: object, do: Callable[[], T]) -> T:
+    def compare_and_set(
+        self, key: Hashable, old: object, new: object, do: Callable[[], T], **who: str | int | None
+    ) -> T:
         """``do`` returns whether the value was replaced. A refusal says that the key did not hold ``old``."""
-        values = _frozen([old, new])
-        action, refusal = {"compare_and_set": values}, {"refused_compare_and_set": values}
-        return self._change(key, action, do, lambda replaced: action if replaced else refusal)
+        return self.perform("cas", [old, new], do, key=key, **who)
 
-    def read(self, key: Hashable, do: Callable[[], T]) -> T:
-        call_ns = time.monotonic_ns()
-        return _then(do(), lambda value: self._note_reads(call_ns, {_text(key): value}))
+    def read(self, key: Hashable, do: Callable[[], T], **who: str | int | None) -> T:
+        return self.perform("read", None, do, key=key, **who)
 
-    def read_all(self, do: Callable[[], T]) -> T:
+    def read_all(self, do: Callable[[], T], **who: str | int | None) -> T:
         """``do`` returns a mapping of every key that exists to its value. This is what finds a lost write."""
-        call_ns = time.monotonic_ns()
+        return self.perform("read-all", None, do, **who)
 
-        def note(found: Mapping[Hashable, object]) -> None:
-            missing = {key: None for key, _ in self._so_far()}
-            self._note_reads(call_ns, missing | {_text(key): value for key, value in found.items()})
+    def perform(
+        self,
+        f: str,
+        value: object,
+        do: Callable[[], T],
+        *,
+        key: Hashable = None,
+        client: str | int | None = None,
+        node: str | int | None = None,
+    ) -> T:
+        """Records any operation of the model. ``do`` returns what it read, or a transaction's steps with their reads.
 
-        return _then(do(), note)
-
-    def check(self) -> None:
-        """Hands the history to Lockstep, which fails the episode if it is not linearizable.
-
-        The episode is ``incomplete`` if no operation has completed by the last check.
+        A ``client`` does one operation at a time. By default each thread is one.
         """
-        by_key: dict[str, list[object]] = defaultdict(list)
-        for key, operation in self._so_far():
-            by_key[key] += [operation] if operation else []
-        _report(
-            {"lockstep_history": {"name": self._name, "key": key, "operations": its}}
-            for key, its in (by_key or {"": []}).items()
-        )
+        value, mark = _frozen(value), object()
+        if client is None:
+            client = f"{os.getpid()}.{threading.get_native_id()}"
+            if self._busy.setdefault(client, mark) is not mark:
+                client = f"{client}.{next(_numbers)}"
+        has_key = self._model == "register" and f != "read-all"
+        call = {"process": client, "f": f, "key": _text(key) if has_key else None, "value": value, "node": node}
 
-    def _change(self, key: Hashable, action: object, do: Callable[[], T], done: Callable[[Any], object]) -> T:
-        """``done`` takes the result, and gives the action that the operation turned out to be."""
-        id, text = _new_id(), _text(key)
-        begun = {"action": action, "call_ns": time.monotonic_ns(), "return_ns": None}
-        self._note({id: (text, begun)})
+        def end(type: str, **changes: object) -> None:
+            self._note(type=type, **call | changes)
+            self._busy.pop(client, None)
 
         @contextlib.contextmanager
-        def unless_failed() -> Iterator[None]:
+        def unless_raised() -> Iterator[None]:
             try:
                 yield
-            except self._failed_on:
-                self._note({id: (text, None)})
+            except BaseException as error:
+                text = f"{type(error).__name__}: {error}".splitlines()[0].removesuffix(": ")[:200]
+                end(
+                    "fail" if isinstance(error, self._failed_on) else "info",
+                    error=text.encode(errors="replace").decode(),
+                )
                 raise
 
-        def end(result: object) -> None:
-            self._note({id: (text, begun | {"action": done(result), "return_ns": time.monotonic_ns()})})
-
-        with unless_failed():
+        self._note(type="invoke", **call)
+        with unless_raised():
             result = do()
-        return _then(result, end, unless_failed)
+        return _then(result, lambda result: end("ok", **_outcome(f, result)), unless_raised)
 
-    def _note_reads(self, call_ns: int, values: Mapping[str, object]) -> None:
-        times = {"call_ns": call_ns, "return_ns": time.monotonic_ns()}
-        self._note({_new_id(): (key, {"action": _frozen({"read": value}), **times}) for key, value in values.items()})
+    def check(self) -> None:
+        """Has Lockstep check the operations so far. An anomaly fails the episode.
 
-    def _note(self, changes: Mapping[str, tuple[str, dict[str, Any] | None]]) -> None:
+        The episode is ``incomplete`` if the history proves nothing at its last check.
+        """
+        self._note(type="check")
+
+    def run(
+        self,
+        perform: Callable[[Any, Operation], object],
+        nodes: Sequence[str],
+        *,
+        connect: Callable[[str], Any] = str,
+        seconds: float = 60,
+        clients: int = 5,
+        rate: float = 50,
+        patience: float = 60,
+    ) -> None:
+        """Runs the model's workload on the nodes for so long, at ``rate`` operations a second. Then it checks.
+
+        ``perform`` does one operation, with what ``connect`` gave for a node. A client that is left with an unknown
+        outcome is closed and replaced. The last operations, and each of the last reads, get ``patience`` seconds.
+        """
+        workload, end = _WORKLOADS[self._model](), time.monotonic() + seconds
+        lock = threading.Lock()
+
+        def work(node: str) -> None:
+            with contextlib.closing(_Client(self, perform, connect)) as client:
+                while (due := time.monotonic() + _luck.expovariate(rate / clients)) < end:
+                    sleep_until(due)
+                    with lock:
+                        operation = workload.draw()
+                    with contextlib.suppress(Exception):
+                        client.do(operation, node)
+
+        threads = [threading.Thread(target=work, args=[nodes[nth % len(nodes)]], daemon=True) for nth in range(clients)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join(max(0, end + patience - time.monotonic()))
+        try:
+            with contextlib.closing(_Client(self, perform, connect)) as last:
+                workload.finish(self, lambda operation: last.insist(operation, nodes, patience))
+        finally:
+            self.check()
+
+    def _note(self, **fields: object) -> None:
         if self._is_stray:
             why = f"{self._name} is used in a process that was not forked; use multiprocessing's start method `fork`"
             # A driver may well take the exception for a failure of the operation.
             claim = {"assert_type": "always", "message": why, "hit": True, "must_hit": True, "condition": False}
-            _report([{"antithesis_assert": claim}])
+            _report({"antithesis_assert": claim})
             raise RuntimeError(why)
-        with _lock:
-            if self._shared is None:
-                self._operations.update(changes)
-            elif os.write(self._shared, line := f"{json.dumps(changes)}\n".encode()) < len(line):
-                raise MemoryError(f"there is no room for {self._name}")
-
-    def _so_far(self) -> Iterable[tuple[str, dict[str, Any] | None]]:
-        """The history as it was at one moment, though others go on."""
-        with _lock:
-            if self._shared is not None:
-                news = os.pread(self._shared, os.fstat(self._shared).st_size - self._read_bytes, self._read_bytes)
-                for line in news.split(b"\n")[:-1]:
-                    self._operations.update(json.loads(line))
-                    self._read_bytes += len(line) + 1
-            return self._operations.copy().values()
-
-    def _share(self) -> None:
-        if self._shared is None:
-            self._shared = os.memfd_create("lockstep-history")
-            fcntl.fcntl(self._shared, fcntl.F_SETFL, os.O_APPEND)
-            weakref.finalize(self, os.close, self._shared).atexit = False
+        if not self._is_open and fields["type"] != "open":
+            self._note(type="open", **self._settings)
+        line = {"lockstep_history": self._name, "instance": self._instance, **fields}
+        _report({name: value for name, value in line.items() if value is not None})
+        self._is_open = True
 
 
-_lock = threading.RLock()
-_histories: weakref.WeakSet[History] = weakref.WeakSet()
+def _outcome(f: str, result: Any) -> dict[str, object]:
+    """What an operation's result changes in its line."""
+    if f == "cas":
+        return {} if result else {"f": "refused-cas"}
+    if f == "read-all":
+        return {"value": _frozen({_text(key): value for key, value in result.items()})}
+    if f in ("read", "txn", "dequeue", "drain"):
+        return {"value": _frozen(list(result) if isinstance(result, (set, frozenset)) else result)}
+    return {}
+
+
+class _Client:
+    """One of a workload's clients, and those that replace it."""
+
+    def __init__(
+        self, history: History, perform: Callable[[Any, Operation], object], connect: Callable[[str], Any]
+    ) -> None:
+        self._history, self._perform, self._connect = history, perform, connect
+        self._connection: Any = None
+        self._name = f"{os.getpid()}-{next(_numbers)}"
+
+    def close(self) -> None:
+        with contextlib.suppress(Exception):
+            self._connection.close()
+        self._connection, self._name = None, f"{os.getpid()}-{next(_numbers)}"
+
+    def do(self, operation: Operation, node: str) -> object:
+        def attempt() -> object:
+            try:
+                self._connection = self._connect(node) if self._connection is None else self._connection
+            except Exception as error:
+                raise NotDone(f"no connection: {error!r}") from error
+            result = self._perform(self._connection, operation)
+            if isinstance(result, Coroutine):
+                result.close()
+                raise NotDone("the client gave a coroutine; have it call asyncio.run")
+            return result
+
+        f, value, key = operation
+        try:
+            return self._history.perform(f, value, attempt, key=key, client=self._name, node=node)
+        except self._history._failed_on:
+            raise
+        except Exception:
+            self.close()
+            raise
+
+    def insist(self, operation: Operation, nodes: Sequence[str], seconds: float) -> object:
+        """Tries the nodes by turns until it is done."""
+        end, nodes = time.monotonic() + seconds, list(nodes)
+        while True:
+            try:
+                return self.do(operation, nodes[0])
+            except Exception as error:
+                if time.monotonic() >= end:
+                    raise TimeoutError(f"the last {operation.f}: not within {seconds:g} s") from error
+            self.close()
+            nodes.append(nodes.pop(0))
+            time.sleep(1)
+
+
+# Unlike the module's own generator, it gives each branch of a fork other numbers.
+_luck = random.SystemRandom()
 _numbers = itertools.count()
-# Tells this process from an earlier one that had its id.
-_lineage = ""
+_Insist = Callable[[Operation], object]
 
 
-def _before_fork() -> None:
-    _lock.acquire()
-    next(_numbers)
-    for history in _histories:
-        history._share()
+class _Workload:
+    """Draws a model's operations, and does its last reads."""
+
+    def __init__(self) -> None:
+        # Values and keys must differ from those of other members and earlier workloads, and they fit in 53 bits.
+        tag = _luck.randrange(16**6)
+        self.values, self.new_keys = itertools.count(tag * 10**8), (f"{nth}-{tag:06x}" for nth in itertools.count())
+        self.keys = [next(self.new_keys) for _ in range(8)]
+        self.uses: Counter[str] = Counter()
+
+    def key(self, most_uses: int) -> str:
+        """Each key is twice as busy as the next, and gives way to a new one after so many uses."""
+        (place,) = _luck.choices(range(len(self.keys)), [2.0**-nth for nth in range(len(self.keys))])
+        if self.uses[self.keys[place]] >= most_uses:
+            self.keys[place] = next(self.new_keys)
+        self.uses[self.keys[place]] += 1
+        return self.keys[place]
+
+    def draw(self) -> Operation:
+        raise NotImplementedError
+
+    def finish(self, history: History, insist: _Insist) -> None:
+        insist(Operation("read"))
 
 
-def _in_child() -> None:
-    global _lineage
-    _lineage = _new_id()
-    _lock.release()
-    for history in _histories:
-        # Python forks even if the sharing has failed.
-        history._is_stray |= history._shared is None
+class _Registers(_Workload):
+    def draw(self) -> Operation:
+        old, new = _luck.choices(range(5), k=2)
+        f, value = _luck.choice([("read", None), ("write", new), ("cas", [old, new])])
+        return Operation(f, value, self.key(100))
+
+    def finish(self, history: History, insist: _Insist) -> None:
+        for key in list(self.uses):
+            insist(Operation("read", None, key))
 
 
-os.register_at_fork(before=_before_fork, after_in_parent=_lock.release, after_in_child=_in_child)
+class _Lists(_Workload):
+    def draw(self) -> Operation:
+        return Operation("txn", [self.step() for _ in range(_luck.randint(1, 4))])
+
+    def step(self) -> list[object]:
+        key = self.key(64)
+        return ["r", key, None] if _luck.random() < 0.5 else ["append", key, self.uses[key]]
+
+    def finish(self, history: History, insist: _Insist) -> None:
+        for key in list(self.uses):
+            insist(Operation("txn", [["r", key, None]]))
 
 
-def _new_id() -> str:
-    return f"{_lineage}/{os.getpid()}.{next(_numbers)}"
+class _Set(_Workload):
+    def draw(self) -> Operation:
+        return Operation("read") if _luck.random() < 0.05 else Operation("add", next(self.values))
 
 
-def _report(values: Iterable[object]) -> None:
-    with open(_FOLDER / "assertions", "w") as file:
-        file.writelines(f"{json.dumps(value)}\n" for value in values)
+class _Queue(_Workload):
+    def draw(self) -> Operation:
+        # Messages pile up, so that a fault finds some to lose.
+        return Operation("dequeue") if _luck.random() < 0.4 else Operation("enqueue", next(self.values))
+
+    def finish(self, history: History, insist: _Insist) -> None:
+        def drain() -> list[object]:
+            while insist(Operation("dequeue")) is not None:
+                pass
+            return []
+
+        history.perform("drain", None, drain)
+
+
+class _Bank(_Workload):
+    def draw(self) -> Operation:
+        source, target = _luck.sample(range(8), 2)
+        transfer = Operation("transfer", {"from": source, "to": target, "amount": _luck.randint(1, 5)})
+        return _luck.choice([transfer, Operation("read")])
+
+
+_WORKLOADS = {"register": _Registers, "list-append": _Lists, "set": _Set, "queue": _Queue, "bank": _Bank}
+
+
+def _report(value: object) -> None:
+    with open(_FOLDER / "assertions", "wb") as file:
+        file.write(f"{json.dumps(value, separators=(',', ':'))}\n".encode())
 
 
 def _then(

@@ -2,6 +2,7 @@
 
 mod explain;
 mod failures;
+mod history;
 mod logs;
 pub mod moments;
 mod perfetto;
@@ -32,11 +33,14 @@ pub enum Command {
     Explain(explain::Explain),
     /// Draw episodes as one HTML page, or as a trace for Perfetto
     Timeline(picture::Timeline),
+    /// Check a kept history of operations, or one from Jepsen, with no run
+    CheckHistory(history::CheckHistory),
 }
 
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
+            Self::CheckHistory(check) => return check.run(printer),
             Self::Failures(failures) => failures.run(printer).await,
             Self::Logs(logs) => logs.run(printer).await,
             Self::Explain(explain) => explain.run(printer).await,

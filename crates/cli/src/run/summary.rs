@@ -148,6 +148,8 @@ impl Finished {
             happened.splice(happenings_shown..happenings_shown + left_out, [format!("... and {left_out} more ...")]);
         }
         lines.extend(happened);
+        lines.extend(report.histories.iter().flat_map(|history| history.summary()));
+        lines.extend(report.anomalies.iter().flat_map(|anomaly| anomaly.summary()));
         if !report.outcome.is_clean() {
             lines.extend(self.clues());
         }

@@ -90,6 +90,37 @@ fn rabbitmq_loses_no_confirmed_message_and_replays() {
     check_reports_of_branches("rabbitmq", ["power-loss", "cut-off"], &[]).check_replay("rabbitmq.power-loss", &[]);
 }
 
+/// The anomalies of an example's history, and whether it passes.
+fn anomalies_of(scratch: &Scratch, episode: &str) -> (Vec<String>, bool) {
+    let report = scratch.report(episode);
+    let counts = report["histories"][0]["anomalies"].as_array().unwrap();
+    (counts.iter().map(|it| it[0].as_str().unwrap().to_owned()).collect(), report["outcome"] == "pass")
+}
+
+#[test]
+fn a_history_finds_the_messages_that_a_classic_queue_loses_and_a_quorum_queue_keeps() {
+    for (kind, expected) in [("quorum", (vec![], true)), ("classic", (vec!["lost-message".to_owned()], false))] {
+        let scratch = Scratch::new();
+        scratch.run_example("rabbitmq", "history", &["--seed=1", "--set", &format!("type={kind}")]);
+        assert_eq!(anomalies_of(&scratch, "history"), expected);
+    }
+}
+
+#[test]
+fn postgres_has_just_the_anomalies_that_each_of_its_levels_allows() {
+    for (isolation, kept, anomaly) in [
+        ("read committed", "read-committed", Some("G-single")),
+        ("repeatable read", "strong-snapshot-isolation", Some("G2-item")),
+        ("serializable", "strict-serializable", None),
+    ] {
+        let scratch = Scratch::new();
+        scratch.run_example("postgres", "postgres", &["--seed=1", "--set", &format!("isolation={isolation}")]);
+        let (found, passes) = anomalies_of(&scratch, "postgres");
+        assert_eq!((found.first().map(String::as_str), passes), (anomaly, anomaly.is_none()), "{found:?}");
+        scratch.lockstep(&["check-history", "out/postgres", "--level", kept]).ok();
+    }
+}
+
 #[test]
 fn galera_catches_up_and_replays() {
     check_reports_of_branches("galera", ["power-loss", "cut-off"], &[]).check_replay("galera.power-loss", &[]);

@@ -53,6 +53,7 @@ mod follow;
 mod fork;
 mod generated_folders;
 mod hard_links;
+mod histories;
 mod host_faults;
 mod host_files;
 mod host_signals;

@@ -3,7 +3,10 @@
 use crate::{ClusterId, FailureKind};
 use itertools::Itertools;
 use lockstep_episode::units::format_date;
-use lockstep_record::{Assertion, Clue, Declined, EventKind, FaultSource, Histogram, MissingFile, Outcome, Record};
+use lockstep_record::{
+    Assertion, Clue, Declined, EventKind, FaultSource, Histogram, MissingFile, Outcome, Record,
+    history::{BrokenHistory, HistoryReport},
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -116,6 +119,12 @@ pub struct Report {
     /// Each assertion that a member declared or reached.
     #[serde(default)]
     pub assertions: Vec<Assertion>,
+    /// Each history as it was last checked. Only the record has their periods.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub histories: Vec<HistoryReport>,
+    /// The anomalies by which those failed it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub anomalies: Vec<BrokenHistory>,
 }
 
 impl Serialize for Report {
@@ -260,6 +269,14 @@ impl Report {
             drawn_faults: DrawnFaults::default(),
             untried: record.outcome == Some(Outcome::Untried),
             assertions: record.assertions.clone(),
+            histories: Vec::from_iter(
+                record
+                    .members
+                    .iter()
+                    .flat_map(|member| &member.histories)
+                    .map(|it| HistoryReport { periods: Vec::new(), ..it.clone() }),
+            ),
+            anomalies: record.members.iter().filter_map(|member| member.broken_history.clone()).collect(),
             faults: record
                 .events
                 .iter()

@@ -66,7 +66,8 @@ pub fn view(
             @if !lost.is_empty() { p.notice.unsure { "The output of " (lost.join(", ")) " was lost with its host." } }
             @if !record.members.is_empty() { (card("Timeline", html! { (timeline::lanes(id, record)) (happenings(id, &report)) })) }
             @for history in record.members.iter().flat_map(|member| &member.broken_history) {
-                (card(&format!("The history {}, key {}", history.name, history.key), timeline::operations(history)))
+                @let what = if history.key.is_empty() { history.anomaly.clone().unwrap_or_default() } else { format!("key {}", history.key) };
+                (card(&format!("The history {}, {what}", history.name), timeline::operations(history)))
             }
         }
         (log::view(id, query, &members, record, log, is_live && query.find.is_none()))

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use lockstep_api::ClusterId;
 use lockstep_record::{
     EventKind, Record,
-    history::{BrokenHistory, Role},
+    history::{BrokenHistory, Period, Role},
 };
 use maud::{Markup, html};
 use std::ops::Range;
@@ -35,6 +35,16 @@ fn outages(record: &Record, member: u16) -> Vec<(&'static str, Range<u64>)> {
     spans.push((state, since_ns..record.clock_ns));
     spans.retain(|(state, span_ns)| *state != "on" && !span_ns.is_empty());
     spans
+}
+
+/// The outline of how many operations were done in each period.
+fn rates(periods: &[Period], x: impl Fn(u64) -> f64) -> String {
+    let most = periods.iter().map(|period| period.done).fold(1, u64::max) as f64;
+    let bar = |period: &Period| {
+        let (start_ns, top) = (period.start_ns as u64, HEIGHT * (1.0 - period.done as f64 / most));
+        format!("M{:.1} {HEIGHT}V{top:.1}H{:.1}V{HEIGHT}Z", x(start_ns), x(start_ns.saturating_add(period.length_ns)))
+    };
+    periods.iter().map(bar).collect()
 }
 
 pub fn lanes(id: ClusterId, record: &Record) -> Markup {
@@ -74,6 +84,13 @@ pub fn lanes(id: ClusterId, record: &Record) -> Markup {
                     path.fault d=(marks) {}
                 }
             }
+            @for history in record.members.iter().flat_map(|member| &member.histories) {
+                span title=(history.summary().join("\n")) { (history.name) }
+                svg.lane viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } preserveAspectRatio="none" role="img" aria-label={ "The rate of completed operations of " (history.name) } {
+                    path.busy d=(rates(&history.periods, x)) {}
+                    path.fault d=(marks) {}
+                }
+            }
             span {}
             div.axis { @for nth in 0..=4 { span { (format!("{:.*}s", if record.clock_ns < 20_000_000_000 { 3 } else { 0 }, (record.clock_ns / 4 * nth) as f64 / 1e9)) } } }
         }
@@ -85,18 +102,19 @@ pub fn lanes(id: ClusterId, record: &Record) -> Markup {
     }
 }
 
-/// Times are the driver's own, so they are spaced by their order and not by their size.
+/// Operations may be microseconds or minutes apart, so their times are spaced by their order and not by their size.
 pub fn operations(history: &BrokenHistory) -> Markup {
     let times = history.operations.iter().flat_map(|it| [Some(it.call_ns), it.return_ns]).flatten();
     let times = Vec::from_iter(times.sorted().dedup());
     let share = |at_ns: i64| 100.0 * times.partition_point(|time| *time < at_ns) as f64 / times.len() as f64;
     html! {
-        p.legend { "No order explains the red operation, given the orange ones." }
+        @if !history.key.is_empty() { p.legend { "No order explains the red operation, given the orange ones." } }
+        @for sentence in &history.explanation { p.legend { (sentence) } }
         div.timeline {
-            @for operation in &history.operations {
+            @for (nth, operation) in (1..).zip(&history.operations) {
                 @let class = match operation.role { Role::Impossible => "bad", Role::Conflicting => "unsure", Role::Nearby => "faint" };
                 @let (start, end) = (share(operation.call_ns), operation.return_ns.map_or(100.0, share));
-                span class=(class) title=(operation.text) { (operation.text) }
+                span class=(class) title=(operation.text) { "T" (nth) ": " (operation.text) }
                 svg.bar aria-hidden="true" { rect class=(class) x={ (start) "%" } width={ ((end - start).max(0.5)) "%" } height="100%" {} }
             }
         }

@@ -27,7 +27,7 @@ pub enum Cause {
     Killed,
     /// A command exited with a code that is not zero.
     Exited,
-    /// An assertion was broken, or a history was not linearizable.
+    /// An assertion was broken, or a history had an anomaly.
     Assertion,
 
     /// The farm told this part to stop, for a cause that lies elsewhere.

@@ -7,7 +7,7 @@
 //! | `<member>.stdout`, `<member>.stderr` | what the member printed |
 //! | `<member>.index` | when it printed it, for [`output::Lines`] |
 //! | `<member>.strace` | its system calls, if traced |
-//! | `<member>.histories` | the [`history`] of each key that it had checked, if any |
+//! | `<member>.histories` | the lines of its [`history`], if it recorded any |
 //! | `results/<member>/<path>` | the files that it names as results |
 //! | `evidence/` | what members' `on_failure` commands printed and left |
 //! | `capture-<part>.pcap` | the packets that the part's members sent, if captured, with each sender's index added to the original length |

@@ -263,7 +263,10 @@ pub struct MemberRecord {
     /// If it was still running at the episode's limit, the line that tells where.
     #[serde(default)]
     pub hung_after: Option<String>,
-    /// The first of its histories that was not linearizable.
+    /// The histories that it was the last to have checked.
+    #[serde(default)]
+    pub histories: Vec<crate::history::HistoryReport>,
+    /// The anomaly by which one of those first failed the episode.
     #[serde(default)]
     pub broken_history: Option<crate::history::BrokenHistory>,
 }

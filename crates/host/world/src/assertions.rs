@@ -2,15 +2,15 @@
 
 use super::{
     Member, StopReason, World,
-    history::{Finding, History},
     lines::{self, Lines, MAX_UNFINISHED_BYTES, Writer, as_json},
     verdict::Failure,
 };
 use lockstep_device::sdk;
 use lockstep_episode::mutes_assertion;
+use lockstep_history::register;
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Value, value::RawValue};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -41,8 +41,6 @@ pub struct AssertionLines {
     unchecked: Option<(u64, String)>,
     /// When a check was first left half written, by a process that has gone since, and what it was.
     unended: Option<(u64, String)>,
-    /// By name, the histories that it has handed over. One with no completed operation so far has the time of the first.
-    histories: BTreeMap<String, Option<u64>>,
 }
 
 /// What some lines of a member call for.
@@ -62,6 +60,25 @@ struct Line {
     antithesis_setup: Option<Value>,
     antithesis_sdk: Option<Value>,
     antithesis_guidance: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "Box<RawValue>")]
+enum History {
+    /// The line is one of the history with this name.
+    Named(String),
+    OfKey(register::History),
+}
+
+impl TryFrom<Box<RawValue>> for History {
+    type Error = serde_json::Error;
+
+    fn try_from(json: Box<RawValue>) -> serde_json::Result<Self> {
+        match json.get() {
+            name if name.starts_with('"') => serde_json::from_str(name).map(Self::Named),
+            whole => serde_json::from_str(whole).map(Self::OfKey),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -132,7 +149,7 @@ pub(super) fn point_sdks_here(env: &mut BTreeMap<String, String>) {
     }
 }
 
-fn clipped(text: &str) -> &str {
+pub(super) fn clipped(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
 }
 
@@ -211,13 +228,10 @@ impl AssertionLines {
 impl Member {
     /// When the first of its checks could not be made, and why.
     pub(super) fn first_unchecked(&self) -> Option<(u64, String)> {
-        let AssertionLines { lines, unchecked, unended, histories, .. } = &self.assertion_lines;
-        let idle = histories.iter().filter_map(|(name, idle_ns)| {
-            Some(((*idle_ns)?, format!("{name} checks nothing, since none of its operations completed")))
-        });
+        let AssertionLines { lines, unchecked, unended, .. } = &self.assertion_lines;
         let why = |what| format!("{what} of {} was not checked, since its line never ended", self.record.name);
         let unended = first_unended(lines, u64::MAX).into_iter().chain(unended.clone());
-        unended.map(|(at_ns, what)| (at_ns, why(what))).chain(unchecked.clone()).chain(idle).min()
+        unended.map(|(at_ns, what)| (at_ns, why(what))).chain(unchecked.clone()).min()
     }
 }
 
@@ -253,9 +267,17 @@ impl World {
                 Ok(Line { antithesis_assert: report, lockstep_history: history, .. }) => {
                     let report = report.filter(|report| !ADVICE.contains(&&*report.message));
                     heard.news.extend(report.and_then(|report| self.note(slot, at_ns, &report)));
-                    heard.histories.extend(history.is_some().then(flat));
-                    heard.news.extend(history.as_ref().and_then(|history| self.count_history(slot, at_ns, history)));
-                    heard.news.extend(history.and_then(|history| self.check(slot, at_ns, &history)));
+                    match history {
+                        Some(History::Named(name)) => {
+                            heard.histories.push(self.hear_operation(slot, at_ns, &name, &flat()))
+                        }
+                        Some(History::OfKey(key)) => {
+                            self.hear_key(slot, at_ns, &key);
+                            heard.histories.push(flat());
+                        }
+                        None => {}
+                    }
+                    heard.news.extend(self.take_requests_of_histories().into_iter().map(|(_, request)| request));
                 }
                 Err(error) if let Some(what) = check_in(&whole) => {
                     let (name, why) = (&self.members[slot].record.name, error.to_string());
@@ -290,72 +312,30 @@ impl World {
     }
 
     /// The first such check ends the episode.
-    fn leave_unchecked(&mut self, slot: usize, at_ns: u64, why: String) -> Option<StopReason> {
+    pub(super) fn leave_unchecked(&mut self, slot: usize, at_ns: u64, why: String) -> Option<StopReason> {
         let first = &mut self.members[slot].assertion_lines.unchecked;
         first.is_none().then(|| StopReason::CutOff(Cause::Unchecked, first.insert((at_ns, why)).1.clone()))
     }
 
-    /// The whole cluster hears of each name that a member uses.
-    fn count_history(&mut self, slot: usize, at_ns: u64, history: &History) -> Option<StopReason> {
-        if self.plan.episode.predates(5) {
-            return None;
-        }
-        let Member { record, assertion_lines: AssertionLines { histories, .. }, .. } = &mut self.members[slot];
-        let name = clipped(&history.name).to_owned();
-        let is_new = !histories.contains_key(&name);
-        if is_new && histories.len() >= MAX_ASSERTIONS {
-            let why =
-                format!("{} has histories of over {MAX_ASSERTIONS} names: use keys to tell them apart", record.name);
-            return self.leave_unchecked(slot, at_ns, why);
-        }
-        histories.entry(name.clone()).or_insert(Some(at_ns)).take_if(|_| history.has_completed_operation());
-        is_new.then_some(StopReason::HandedOver { member: record.index, name, at_ns })
-    }
-
-    /// Each member's operations are checked apart, which would miss a read that ignores another member's write.
-    pub(super) fn hear_hand_over(&mut self, member: u16, name: &str, at_ns: u64) {
-        let first = *self.history_owners.entry(name.to_owned()).or_insert(member);
-        if first != member {
-            let [first, second] = [first, member].map(|it| &self.plan.names[usize::from(it)]);
-            let why = format!(
-                "{name} cannot be checked, since both {first} and {second} have a part of it: \
-                record all operations in one member, or give the histories different names if they share no key"
-            );
-            self.findings.cut_off.get_or_insert_with(|| (Cause::Unchecked, why.clone()));
-            if let Some(slot) = self.slot_of(member) {
-                self.leave_unchecked(slot, at_ns, why);
-            }
-        }
-    }
-
-    /// A history counts as an `always`.
-    fn check(&mut self, slot: usize, at_ns: u64, history: &History) -> Option<StopReason> {
-        let (name, key) = (clipped(&history.name), clipped(&history.key));
-        let (details, excerpt) = match history.check() {
-            Finding::Linearizable => (None, None),
-            Finding::NotLinearizable(misfit) => {
-                let text = serde_json::to_string(misfit).expect("it is plain data");
-                let details = RawValue::from_string(format!(r#"{{"impossible":{text},"key":{}}}"#, json!(key)));
-                (details.ok(), Some(history.excerpt(misfit)))
-            }
-            Finding::Unchecked(why) => {
-                return self.leave_unchecked(slot, at_ns, format!("{name} cannot be checked: on {key:?}, {why}"));
-            }
-        };
+    /// Notes an `always` of Lockstep's own. Returns whether it fails the episode, and what the cluster must hear of.
+    pub(super) fn assert(
+        &mut self,
+        slot: usize,
+        at_ns: u64,
+        message: String,
+        holds: bool,
+        details: Option<&str>,
+    ) -> (bool, Option<StopReason>) {
         let report = Report {
             assert_type: AssertType::Always,
-            message: format!("{name} is linearizable"),
+            message,
             hit: true,
             must_hit: true,
-            condition: details.is_none().into(),
+            condition: holds.into(),
             location: None,
-            details,
+            details: details.and_then(|text| serde_json::value::to_raw_value(text).ok()),
         };
-        if excerpt.is_some() && self.judge(slot, at_ns, &report).1.is_some() {
-            let first = &mut self.members[slot].record.broken_history;
-            *first = first.take().or(excerpt);
-        }
-        self.note(slot, at_ns, &report)
+        (self.judge(slot, at_ns, &report).1.is_some(), self.note(slot, at_ns, &report))
     }
 
     /// The assertion, and how it fails the episode, if it does.

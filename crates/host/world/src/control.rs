@@ -73,11 +73,12 @@ pub enum StopReason {
         volume: u32,
         bytes: bytes::Bytes,
     },
-    /// A member has handed over a history of this name for the first time.
-    HandedOver {
+    /// Something about a member's history of this name.
+    History {
         member: u16,
         name: String,
         at_ns: u64,
+        news: super::HistoryNews,
     },
 }
 
@@ -92,7 +93,7 @@ impl StopReason {
                 | Self::ForPeer { .. }
                 | Self::News { .. }
                 | Self::Relay { .. }
-                | Self::HandedOver { .. }
+                | Self::History { .. }
                 | Self::CutOff(..)
         )
     }
@@ -104,7 +105,7 @@ impl StopReason {
             Self::Relay { bytes, .. } => bytes.len() <= lockstep_device::layout::MAX_RELAY_BYTES,
             Self::Succeeded { member, .. }
             | Self::News { member, .. }
-            | Self::HandedOver { member, .. }
+            | Self::History { member, .. }
             | Self::WentOff { member, .. }
             | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,
             Self::ForPeer { from, to, .. } => usize::from(*from.max(to)) < members,
@@ -245,7 +246,7 @@ impl Control {
             | StopReason::CheckFiles
             | StopReason::News { .. }
             | StopReason::Relay { .. }
-            | StopReason::HandedOver { .. }
+            | StopReason::History { .. }
             | StopReason::CutOff(..) => {}
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {

@@ -55,6 +55,7 @@ impl World {
             + self.plan.episode.faults.len() * (size_of::<Fault>() + ALLOCATION_BYTES)
             + self.in_force.heap_bytes()
             + self.ledger.heap_bytes()
+            + self.histories.heap_bytes()
             + self.switch.heap_bytes()
     }
 

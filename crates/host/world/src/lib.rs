@@ -11,7 +11,7 @@ mod control;
 mod coverage;
 mod faults;
 pub mod footprint;
-mod history;
+mod histories;
 mod inbox;
 mod inquiry;
 mod ledger;
@@ -34,6 +34,7 @@ mod yielding;
 
 pub use activity::Activity;
 pub use control::{Asked, StopReason};
+pub use histories::HistoryNews;
 pub use inbox::Inbox;
 pub use lines::Writer;
 pub use members::{Member, Power};
@@ -49,7 +50,7 @@ use lockstep_episode::{Action, Branch, Fault, InForce};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
 };
 use switch::Switch;
@@ -82,8 +83,8 @@ pub struct World {
     ledger: ledger::Ledger,
     /// The pairs of members that have run commands in each other since both last booted, each way round.
     relaying: BTreeSet<(u16, u16)>,
-    /// By name, the first member of the cluster that has handed each history over.
-    history_owners: BTreeMap<String, u16>,
+    #[serde(default)]
+    histories: histories::Histories,
     findings: Findings,
     lineage: Lineage,
     services: services::Services,
@@ -111,7 +112,7 @@ impl World {
             lives: episode.members.iter().map(life::Life::new).collect(),
             ledger: Default::default(),
             relaying: BTreeSet::new(),
-            history_owners: BTreeMap::new(),
+            histories: Default::default(),
             findings: Findings::new(episode.members.len()),
             lineage,
             plan: Arc::new(plan),
@@ -188,7 +189,9 @@ impl World {
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
             StopReason::News { member, restarts, ref news } => self.hear_news(member, restarts, news, now_ns),
             StopReason::Relay { member, volume, ref bytes } => self.relay(member, volume, bytes, now_ns),
-            StopReason::HandedOver { member, ref name, at_ns } => self.hear_hand_over(member, name, at_ns),
+            StopReason::History { member, ref name, at_ns, ref news } => {
+                self.hear_history(member, name, at_ns, news, now_ns)
+            }
             StopReason::Failed(ref failure) => self.hear_failure(failure),
             StopReason::CutOff(cause, ref reason) => {
                 _ = self.findings.cut_off.get_or_insert_with(|| (cause, reason.clone()))

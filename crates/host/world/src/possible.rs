@@ -34,7 +34,7 @@ impl World {
             branch: _,
             is_branch: _,
             assertions: _,
-            history_owners,
+            histories,
             relaying: _,
         } = self;
         let (count, here) =
@@ -55,7 +55,7 @@ impl World {
             ("steps", lives.iter().zip(&plan.episode.members).all(|(life, it)| life.has_possible_steps(it, now_ns))),
             ("findings", findings.are_possible(count)),
             ("services", services.are_possible(&plan.episode, now_ns)),
-            ("histories", history_owners.values().all(|member| is_member(Some(*member)))),
+            ("histories", histories.are_possible(count)),
             ("forks", lineage.is_possible(count)),
         ];
         checks.into_iter().try_for_each(|(what, holds)| holds.then_some(()).ok_or(what))

@@ -172,6 +172,7 @@ impl World {
             .iter()
             .filter_map(Member::first_unchecked)
             .chain(self.first_doubt())
+            .chain(self.first_unproven_history())
             .min()
             .filter(|(at_ns, _)| *at_ns <= now_ns)
     }
@@ -215,8 +216,9 @@ impl World {
         let done_ns = self.verdict_ns();
         let is_stuck = open.is_none() && (episode.duration_ns.is_none() || self.awaits_restart());
         let is_over = if done_ns.is_some() { !self.awaits_trial() } else { is_stuck };
-        let decided = episode.has_verdict() && (is_over || failure.is_some());
         let at_limit = now_ns >= episode.limit_ns;
+        let is_over = is_over && (at_limit || !self.histories.are_being_checked());
+        let decided = episode.has_verdict() && (is_over || failure.is_some());
         if let Some(failure) = failure.as_ref().filter(|_| decided || at_limit || cut_off.is_some()) {
             return Some(failure.clone().into());
         }

@@ -59,6 +59,7 @@ class Panel {
     document.querySelector("main").append(section);
 
     Object.assign(this, { record, lines, canvas: part("canvas"), log: part(".log") });
+    this.historyLanes = lanesOfHistories(this);
     this.marks = record.events.filter(({ kind }) => kind === "fault" || kind === "fork");
     this.nameWidth = Math.max(7, ...record.members.map((member) => member.name.length));
     this.left = 14 + 7 * Math.min(this.nameWidth, 16);
@@ -83,14 +84,14 @@ class Panel {
     return view[0] + Math.min(1, Math.max(0, share)) * (view[1] - view[0]);
   }
 
-  /** The top of a lane: 0 is skipped time, and members follow. */
+  /** The top of a lane: 0 is skipped time, and members and histories follow. */
   y(lane) {
     return LABELS + lane * (LANE + GAP);
   }
 
   draw(dragged) {
     const { canvas, record } = this;
-    const bottom = this.y(record.members.length + 1);
+    const bottom = this.y(record.members.length + 1 + this.historyLanes.length);
     canvas.style.height = `${bottom + AXIS}px`;
     canvas.width = canvas.clientWidth * devicePixelRatio;
     canvas.height = (bottom + AXIS) * devicePixelRatio;
@@ -99,7 +100,7 @@ class Panel {
     pen.font = "12px system-ui, sans-serif";
     pen.textBaseline = "middle";
     pen.fillStyle = colour("text");
-    ["skipped", ...record.members.map((member) => member.name)].forEach((name, lane) =>
+    ["skipped", ...[...record.members, ...this.historyLanes].map(({ name }) => name)].forEach((name, lane) =>
       pen.fillText(name, 0, this.y(lane) + LANE / 2, this.left - 8),
     );
     this.drawAxis(bottom);
@@ -143,7 +144,7 @@ class Panel {
         if (ns > 0 && to > from) this.fill(null, from, to, this.y(lane) + LANE - tall, tall);
       });
     };
-    for (let lane = 0; lane <= members.length; lane++) this.fill("lane", 0, clock_ns, this.y(lane), LANE);
+    for (let lane = 0; lane <= members.length + this.historyLanes.length; lane++) this.fill("lane", 0, clock_ns, this.y(lane), LANE);
     bars("skipped", 0, timeline.skipped_ns, (ns, lengthNs) => Math.min(1, ns / lengthNs) * LANE);
     members.forEach(({ index }, place) => {
       for (const [state, from, to] of outages(this.record, index)) {
@@ -151,6 +152,7 @@ class Panel {
       }
       bars("busy", place + 1, timeline.busy_ns[index] ?? [], (ns) => Math.min(1, ns / this.tallestNs) * (LANE - 5));
     });
+    this.historyLanes.forEach((lane, nth) => lane.draw(this.y(members.length + 1 + nth)));
     this.pen.fillStyle = colour("printed");
     for (const [at, member] of this.lines) this.fill(null, at, at, this.y(member + 1), 4);
   }
@@ -192,7 +194,8 @@ class Panel {
 
   describe(atNs, lane) {
     const { members, timeline } = this.record;
-    const member = members[lane - 1];
+    const [member, ofHistory] = [members[lane - 1], this.historyLanes[lane - 1 - members.length]];
+    if (ofHistory) return `${(atNs / 1e9).toFixed(3)}s: ${ofHistory.describe(atNs)}`;
     const series = (member ? timeline.busy_ns[member.index] : timeline.skipped_ns) ?? [];
     const share = (100 * (series[Math.floor(atNs / timeline.bucket_ns)] ?? 0)) / timeline.bucket_ns;
     return `${(atNs / 1e9).toFixed(3)}s: ${member ? `${member.name} busy` : "skipped"} ${share.toFixed(2)}%`;

@@ -46,6 +46,7 @@ impl Stop<'_> {
                         .went_off(member, off_ns, resets, at_ns)
                         .map_or(Ok(()), |loss| self.see_to(loss))?;
                 }
+                StopReason::History { .. } => self.books.ask_for_histories(at_ns),
                 StopReason::CheckFiles => self.turns.check_files()?,
                 StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
                 StopReason::Pause | StopReason::Resume { .. } => was_steered = true,

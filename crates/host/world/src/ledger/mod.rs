@@ -76,7 +76,8 @@ impl World {
 
     fn debts_of_members(&self) -> impl Iterator<Item = Claim> {
         let from = |cause| move |(at_ns, why)| Claim { done_ns: [at_ns, u64::MAX], ..debt(cause, why) };
-        let unchecked = self.members.iter().filter_map(Member::first_unchecked).map(from(Cause::Unchecked));
+        let unchecked = self.members.iter().filter_map(Member::first_unchecked).chain(self.first_unproven_history());
+        let unchecked = unchecked.map(from(Cause::Unchecked));
         let unfinished = self.members.iter().filter_map(Member::first_unfinished_fault).map(from(Cause::MissedFault));
         unchecked.chain(self.debts_of_doubts()).chain(unfinished)
     }

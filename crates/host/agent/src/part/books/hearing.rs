@@ -104,6 +104,10 @@ impl Books {
             }
             FromGuest::FaultResumed => member.unfinished_faults.remove(),
             FromGuest::Exited { code, at_ns, by_fault } => {
+                if code == 0 && !by_fault {
+                    self.world.check_histories_of(slot, at_ns);
+                    self.ask_for_histories(at_ns);
+                }
                 if let Some(reason) = self.world.exited(slot, code, at_ns, by_fault) {
                     self.ask_for_guest(slot, at_ns, reason, None);
                 }
@@ -197,6 +201,12 @@ impl Books {
 
     fn ask_for_guest(&mut self, slot: usize, at_ns: u64, reason: StopReason, waiter: Option<Waiter>) {
         self.stops.ask(&mut self.barrier, When::after_guest(&self.world, slot, at_ns), reason, waiter);
+    }
+
+    pub fn ask_for_histories(&mut self, at_ns: u64) {
+        for (slot, reason) in self.world.take_requests_of_histories() {
+            self.ask_for_guest(slot, at_ns, reason, None);
+        }
     }
 
     fn spread_news(&mut self, slot: usize, at_ns: u64, news: News) {

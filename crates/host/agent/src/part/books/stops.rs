@@ -131,7 +131,7 @@ impl Stops {
                 | StopReason::Failed(_)
                 | StopReason::WentOff { .. }
                 | StopReason::News { .. }
-                | StopReason::HandedOver { .. }
+                | StopReason::History { .. }
                 | StopReason::Relay { .. },
                 _,
             )

@@ -1,7 +1,7 @@
 use super::*;
+use model::{Register, Rigour};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use register::{Register, Rigour};
 
 type Timed = (Action, i64, Option<i64>);
 

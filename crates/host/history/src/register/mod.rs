@@ -1,18 +1,22 @@
 //! Checks one key's history of operations for linearizability, and finds what conflicts in one that is not.
 
+mod keys;
+mod model;
 mod operation;
 mod order;
-mod register;
 #[cfg(test)]
 mod tests;
 
-use lockstep_record::history::{BrokenHistory, Role, ShownOperation};
+pub(crate) use keys::Registers;
+pub(crate) use operation::spell_number;
+
+use crate::{Judgement, Level, Model, Verdict, value::clipped};
+use lockstep_record::history::{BrokenHistory, HistoryReport, NONLINEARIZABLE, Role, ShownOperation};
 use operation::{Action, Operation, Value};
 use order::{is_linearizable, sound_until_ns};
 use serde::{Deserialize, Serialize};
 
 const MAX_SHOWN: usize = 24;
-const MAX_VALUE_BYTES: usize = 60;
 
 #[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
@@ -23,7 +27,7 @@ pub struct History {
 }
 
 #[derive(Debug, PartialEq)]
-pub enum Finding<'a> {
+enum Finding<'a> {
     Linearizable,
     /// With the operation at whose return it stopped being so.
     NotLinearizable(&'a Operation),
@@ -35,7 +39,27 @@ impl History {
         self.operations.iter().any(|operation| operation.return_ns.is_some())
     }
 
-    pub fn check(&self) -> Finding<'_> {
+    pub fn judge(&self) -> Judgement {
+        let (anomaly, verdict) = match self.check() {
+            Finding::Linearizable if !self.has_completed_operation() => (None, Verdict::idle()),
+            Finding::Linearizable => (None, Verdict::Sound),
+            Finding::NotLinearizable(impossible) => (Some(self.excerpt(impossible)), Verdict::Sound),
+            Finding::Unchecked(why) => (None, Verdict::Unchecked(format!("on {:?}, {why}", clipped(&self.key)))),
+        };
+        let done = self.operations.iter().filter(|operation| operation.return_ns.is_some()).count() as u64;
+        let report = HistoryReport {
+            name: self.name.clone(),
+            model: Model::Register.to_string(),
+            level: Level::Linearizable.to_string(),
+            done,
+            unknown: self.operations.len() as u64 - done,
+            anomalies: anomaly.iter().map(|_| (NONLINEARIZABLE.to_owned(), 1)).collect(),
+            ..HistoryReport::default()
+        };
+        Judgement { report, anomalies: Vec::from_iter(anomaly), verdict }
+    }
+
+    fn check(&self) -> Finding<'_> {
         if self.operations.iter().any(|operation| operation.return_ns.is_some_and(|ns| ns < operation.call_ns)) {
             return Finding::Unchecked("an operation returns before its call");
         }
@@ -62,7 +86,7 @@ impl History {
     }
 
     /// The operations that bear most on one that is impossible.
-    pub fn excerpt(&self, impossible: &Operation) -> BrokenHistory {
+    fn excerpt(&self, impossible: &Operation) -> BrokenHistory {
         let (call_ns, return_ns) = (impossible.call_ns, impossible.return_ns.unwrap_or(i64::MAX));
         let last_before = |wanted: &dyn Fn(&Operation) -> bool| {
             let earlier = self.operations.iter().filter(|it| it.return_ns.is_some_and(|ns| ns < call_ns) && wanted(it));
@@ -85,10 +109,14 @@ impl History {
         shown.sort_by_key(|operation| operation.call_ns);
         let show = |operation: &Operation| {
             let Operation { action, call_ns, return_ns } = operation;
-            ShownOperation { text: words(action), call_ns: *call_ns, return_ns: *return_ns, role: role(operation) }
+            ShownOperation::new(words(action), *call_ns, *return_ns, role(operation))
         };
-        let [name, key] = [&self.name, &self.key].map(|text| clipped(text.clone()));
-        BrokenHistory { name, key, operations: shown.into_iter().map(show).collect() }
+        let [name, key] = [&self.name, &self.key].map(|text| clipped(text));
+        let nth = shown.iter().take_while(|it| role(it) != Role::Impossible).count() + 1;
+        let explanation =
+            vec![format!("No order of the operations on key {key} explains T{nth}, {}.", words(&impossible.action))];
+        let (operations, anomaly) = (shown.into_iter().map(show).collect(), Some(NONLINEARIZABLE.to_owned()));
+        BrokenHistory { name, key, operations, anomaly, explanation, has_no_times: false }
     }
 }
 
@@ -107,13 +135,8 @@ fn named(operation: &Operation) -> Option<&Value> {
     }
 }
 
-fn clipped(text: String) -> String {
-    let end = text.floor_char_boundary(MAX_VALUE_BYTES);
-    if end < text.len() { format!("{}…", &text[..end]) } else { text }
-}
-
 fn words(action: &Action) -> String {
-    let text = |value: &Value| clipped(value.to_string());
+    let text = |value: &Value| clipped(&value.to_string());
     match action {
         Action::Read(value) => format!("read {}", text(value)),
         Action::Write(new) => format!("write {}", text(new)),

@@ -4,8 +4,8 @@
 //! time and keeps all explanations side by side, so its memory does not grow with the history, and it never goes back.
 
 use super::{
+    model::{Need, Register, Rigour, Search, State, Step, Way},
     operation::Operation,
-    register::{Need, Register, Rigour, Search, State, Step, Way},
 };
 use porcupine_rs::{Model, check_operations};
 use std::{collections::BTreeMap, marker::PhantomData};

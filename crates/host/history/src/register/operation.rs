@@ -34,6 +34,10 @@ impl Value {
     pub fn null() -> Self {
         Self("null".to_owned())
     }
+
+    pub fn of(value: Option<crate::value::Value>) -> Self {
+        value.map_or_else(Self::null, |value| Self(value.to_string()))
+    }
 }
 
 impl fmt::Display for Value {
@@ -73,7 +77,7 @@ fn spell(json: &RawValue, depth: usize) -> serde_json::Result<String> {
     })
 }
 
-fn spell_number(text: &str) -> Option<String> {
+pub fn spell_number(text: &str) -> Option<String> {
     let (sign, text) = text.strip_prefix('-').map_or(("", text), |rest| ("-", rest));
     let (decimal, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = decimal.split_once('.').unwrap_or((decimal, ""));

@@ -1,0 +1,160 @@
+//! Histories of every model, from their workloads to their causes. The checkers have their own tests.
+
+use crate::support::{BINARY, REPEATABLE, Scratch, TWO_HOSTS, member, repository, verdict_member};
+use serde_json::Value;
+
+/// A store, and two members that run a model's workload on it.
+fn two_drivers(model: &str, loses_writes: bool) -> String {
+    let more = format!(
+        "env = {{ PYTHONPATH = '/run/lockstep' }}\nfiles = {{ '/store.py' = {:?} }}\n",
+        repository("crates/cli/tests/members/store.py")
+    );
+    let store = member("db", &["python3", "/store.py", "serve", &loses_writes.to_string()]);
+    let driver = verdict_member("driver", &["python3", "/store.py", model]);
+    format!("{store}{more}{driver}{more}count = 2\n")
+}
+
+fn run(episode: &str, flags: &[&str]) -> (Scratch, Value) {
+    let scratch = Scratch::new();
+    scratch.run(episode, &[REPEATABLE, flags].concat());
+    let report = scratch.report("episode");
+    (scratch, report)
+}
+
+fn cause(report: &Value) -> &str {
+    report["failures"][0]["assertion"].as_str().or(report["reason"].as_str()).unwrap_or("pass")
+}
+
+#[test]
+fn each_workload_passes_a_sound_store_and_names_a_lost_write_alike_on_one_host_and_two() {
+    for (model, broken) in [
+        ("register", "the history is linearizable"),
+        ("list-append", "the history has no "),
+        ("set", "the history has no lost-write"),
+        ("queue", "the history has no lost-message"),
+        ("bank", "the history has no wrong-total"),
+    ] {
+        for (loses_writes, expected) in [(false, "pass"), (true, broken)] {
+            let [(scratch, one), (_, two)] =
+                [&[], TWO_HOSTS].map(|hosts| run(&two_drivers(model, loses_writes), hosts));
+            assert!(cause(&one).starts_with(expected), "{model}: {one}");
+            assert!(one["histories"][0]["done"].as_u64() > Some(300), "{one}");
+            for same in ["failures", "histories", "anomalies", "digest"] {
+                assert_eq!(one[same], two[same], "{model}");
+            }
+            scratch.lockstep(&["check-history", "out/episode"]).exits(loses_writes.into());
+        }
+    }
+}
+
+#[test]
+fn a_joined_history_forks_and_replays_and_its_store_must_recover() {
+    let branches = "fork_at = '3s'\n\
+        branch = [{ name = 'thawed', fault = [{ at = '4s', freeze = 'db' }, { at = '6s', thaw = 'db' }] },\
+        { name = 'frozen', fault = [{ at = '4s', freeze = 'db' }] }]\n";
+    let scratch = Scratch::new();
+    scratch.run(&format!("{branches}{}", two_drivers("list-append", false)), &[REPEATABLE, TWO_HOSTS].concat());
+    let [thawed, frozen] = ["episode.thawed", "episode.frozen"].map(|name| scratch.report(name));
+    assert_eq!([cause(&thawed), cause(&frozen)], ["pass", "the history has no late-recovery"]);
+    assert!(thawed["histories"][0]["unknown"].as_u64() > Some(0), "{thawed}");
+    scratch.lockstep(&["replay", "out/episode.thawed", "--out", "again"]).ok();
+    let record = scratch.record("episode.thawed");
+    let periods = &record.members.iter().find_map(|member| member.histories.first()).unwrap().periods;
+    let done_in =
+        |span_ns: std::ops::Range<i64>| periods.iter().any(|it| span_ns.contains(&it.start_ns) && it.done > 0);
+    assert!(!done_in(4_200_000_000..5_800_000_000) && done_in(6_000_000_000..7_000_000_000), "{periods:?}");
+}
+
+/// A member that writes these lines of the history `h`, and then runs a command.
+fn writing(lines: &[String], then: &str) -> [String; 3] {
+    let lines =
+        lines.iter().map(|line| format!(r#"echo '{{"lockstep_history":"h",{line}}}' > /run/lockstep/assertions;"#));
+    ["sh".to_owned(), "-c".to_owned(), lines.collect::<String>() + then]
+}
+
+fn transactions(all: &[&str]) -> Vec<String> {
+    let lines = all.iter().flat_map(|steps| ["invoke", "ok"].map(|kind| format!(r#""type":"{kind}","value":{steps}"#)));
+    [r#""type":"open","model":"list-append""#.to_owned()].into_iter().chain(lines).collect()
+}
+
+#[test]
+fn any_language_can_write_a_history_and_each_anomaly_is_muted_alone() {
+    let lines = transactions(&[
+        r#"[["append","x",1],["append","y",1]]"#,
+        r#"[["r","x",[1]],["r","y",[]]]"#,
+        r#"[["r","a",[]],["append","b",1]]"#,
+        r#"[["r","b",[]],["append","a",1]]"#,
+    ]);
+    let episode = verdict_member("m", &writing(&lines, "").each_ref().map(String::as_str));
+    for (mute, expected) in
+        [("[]", "h has no G-single"), ("['G-single']", "h has no G2-item"), ("['G-single', 'G2-item']", "pass")]
+    {
+        let scratch = Scratch::new();
+        let printed = scratch.run(&format!("mute = {mute}\n{episode}"), &[]).stdout;
+        assert_eq!(cause(&scratch.report("episode")), expected);
+        if mute == "[]" {
+            assert!(
+                printed.contains("But T2 comes before T1, since T1 read the 1 that T2 appended to key x."),
+                "{printed}"
+            );
+            assert!(printed.contains("h (list-append, strict-serializable): 4 done, 0 failed, 0 unknown"), "{printed}");
+            assert!(
+                scratch
+                    .shell(&format!("{BINARY} timeline out/episode && cat timeline.html"))
+                    .contains(r#""edge":"rw""#)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_history_that_is_malformed_or_never_checked_is_no_pass() {
+    let sound = transactions(&[r#"[["append","x",1]]"#, r#"[["r","x",[1]]]"#]);
+    let with = |line: &str| [&sound[..], &[line.to_owned()]].concat();
+    for (lines, then, expected) in [
+        (sound.clone(), "", "pass"),
+        (with(r#""type":"check""#), "sleep 99", "pass"),
+        (sound.clone(), "sleep 99", "m neither asked for that nor exited with 0"),
+        (sound[1..].to_vec(), "", "it names no model"),
+        (sound[..3].to_vec(), "", "no completed read of it saw an append"),
+        (with(r#""type":"ok""#), "", "has not invoked"),
+        (with(r#""type":7"#), "", "a line of it is malformed"),
+        (with(r#""type":"open","model":"set""#), "", "opened twice"),
+    ] {
+        let episode = member("m", &writing(&lines, then).each_ref().map(String::as_str))
+            + &verdict_member("judge", &["sleep", "5"]);
+        let (_, report) = run(&episode, &[]);
+        assert!(cause(&report).contains(expected), "{expected}: {report}");
+        assert_eq!(report["outcome"], if expected == "pass" { "pass" } else { "incomplete" });
+    }
+}
+
+#[test]
+fn a_file_is_judged_with_the_exit_codes_of_a_run() {
+    let scratch = Scratch::new();
+    let skew = ["[[:r :a []] [:append :b 1]]", "[[:r :b []] [:append :a 1]]", "[[:r :a [1]]]"];
+    let lines = skew.map(|steps| format!("{{:type :invoke :value {steps}}}\n{{:type :ok :value {steps}}}\n"));
+    scratch.write("skew.edn", lines.concat()).write("cut.edn", &lines.concat()[..99]);
+    // As 0ff946fc kept it.
+    let key = |read| {
+        let operations = format!(
+            r#"[{{"action":{{"write":1}},"call_ns":0,"return_ns":1}},{{"action":{{"read":{read}}},"call_ns":2,"return_ns":3}}]"#
+        );
+        format!("{{\"lockstep_history\": {{\"name\": \"kv\", \"key\": \"{read}\", \"operations\": {operations}}}}}\n")
+    };
+    scratch.write("sound.histories", key(1)).write("broken.histories", key(2) + &key(1));
+    for (arguments, code, words) in [
+        ("skew.edn --model list-append --level snapshot-isolation", 0, "3 done"),
+        ("skew.edn --model list-append --level serializable", 1, "G2-item in the history"),
+        ("cut.edn --model list-append", 1, "INCOMPLETE"),
+        ("skew.edn", 1, "it names no model"),
+        ("skew.edn --model set --level serializable", 2, "has no level"),
+        ("absent --model set", 2, "absent"),
+        ("sound.histories", 0, "kv (register, linearizable): 2 done"),
+        ("broken.histories", 1, "explains T2, read 2"),
+    ] {
+        let done =
+            scratch.lockstep(&Vec::from_iter(["check-history"].into_iter().chain(arguments.split(' ')))).exits(code);
+        assert!(format!("{}{}", done.stdout, done.stderr).contains(words), "{arguments}: {}", done.stdout);
+    }
+}

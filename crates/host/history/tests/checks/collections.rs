@@ -1,0 +1,143 @@
+//! Sets, queues, banks and registers, and recovery.
+
+use crate::{cause, judge, serial};
+use itertools::Itertools;
+use lockstep_history::{Faults, Level::*, Model::*, Reader, Settings};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde_json::json;
+
+#[test]
+fn each_planted_anomaly_is_named_and_its_twin_passes() {
+    for (model, level, operations, expected) in [
+        (Set, Linearizable, "add 1; add 2?; add 3!; read #{1}; read [2 1]", "pass"),
+        (Set, Linearizable, "add 1; add 2; read [1]", "lost-write"),
+        (Set, EventuallyConsistent, "add 1; add 2?; read [1 2]; read [1]", "lost-write"),
+        (Set, Linearizable, "add 1; read []; read [1]", "stale-read"),
+        (Set, EventuallyConsistent, "add 1; read []; read [1]", "pass"),
+        (Set, Linearizable, "add 1; add 2!; read [1 2]", "aborted-read"),
+        (Set, Linearizable, "add 1; read [1 2]; add 2; read [1 2]", "unexpected-value"),
+        (Set, Linearizable, "add 1; read [1 1]", "duplicate"),
+        (Set, Linearizable, "add 1; read [1]; add 2; read nil?", "after its last `add`"),
+        (Set, EventuallyConsistent, "add 1; read []; add 2", "after its last `add`"),
+        (Set, Linearizable, "add 1!; read []", "nothing was added"),
+        (Queue, Linearizable, "enqueue 1; enqueue 2?; enqueue 3; dequeue 1; dequeue nil!; drain [3 2]", "pass"),
+        (Queue, AtLeastOnce, "enqueue 1; enqueue 2; dequeue 2; dequeue nil; drain []", "lost-message"),
+        (Queue, AtLeastOnce, "enqueue 1; dequeue 1?; drain []", "pass"),
+        (Queue, AtLeastOnce, "enqueue 1; dequeue nil?; drain []", "may have taken"),
+        (Queue, AtLeastOnce, "enqueue 1; enqueue 2; dequeue nil?; drain []", "lost-message"),
+        (Queue, AtLeastOnce, "enqueue 1; enqueue 2; drain nil?; drain []", "may have taken"),
+        (Queue, AtLeastOnce, "enqueue 1; dequeue 1; drain [1]", "pass"),
+        (Queue, ExactlyOnce, "enqueue 1; dequeue 1; drain [1]", "duplicate"),
+        (Queue, ExactlyOnce, "enqueue 1; enqueue 2; drain [2 1]", "pass"),
+        (Queue, Linearizable, "enqueue 1; enqueue 2; drain [2 1]", "reordering"),
+        (Queue, Linearizable, "enqueue 1; enqueue 2; dequeue 2; drain [1]", "reordering"),
+        (Queue, AtLeastOnce, "enqueue 1!; enqueue 2; drain [1 2]", "aborted-read"),
+        (Queue, AtLeastOnce, "enqueue 1; drain [1 2]", "unexpected-value"),
+        (Queue, AtLeastOnce, "drain []; enqueue 1", "no `drain`"),
+        (Queue, AtLeastOnce, "enqueue 1; enqueue 1; drain [1]", "enqueued twice"),
+        (Bank, SnapshotIsolation, "read {0 5 1 5}; transfer {}; read {0 4 1 6}", "pass"),
+        (Bank, SnapshotIsolation, "read {0 5 1 5}; transfer {}; read {0 4 1 5}", "wrong-total"),
+        (Bank, SnapshotIsolation, "read {0 5 1 5}; transfer {}; read {0 -1 1 11}", "negative-balance"),
+        (Bank, SnapshotIsolation, "read {0 5 1 5}; transfer {}!; read {0 5 1 5}", "after a transfer"),
+        (Bank, SnapshotIsolation, "transfer {}; read {0 5 1 5}", "only one read"),
+        (Register, Linearizable, "write 1; cas [1 2]?; read 2.0", "pass"),
+        (Register, Linearizable, "write 1; cas [1 2]!; read 2", "nonlinearizable"),
+        (Register, Linearizable, "write 1; refused-cas [1 2]", "nonlinearizable"),
+        (Register, Linearizable, "write 1; read-all {}", "nonlinearizable"),
+        (Register, Linearizable, "write 1?; read nil!", "none of its operations completed"),
+        (ListAppend, Serializable, "txn [[:append x 1]]; txn [[:r y nil]]", "saw an append"),
+        (ListAppend, Serializable, "txn [[:append x 1]]?; txn [[:append x 1]]", "twice"),
+        (ListAppend, Serializable, "txn [[:append x 1]]!; txn [[:append x 1]]; txn [[:r x [1]]]", "pass"),
+    ] {
+        let found = cause(&judge(serial(operations), model, level));
+        assert!(found.contains(expected), "{operations}: {found}");
+    }
+}
+
+/// No two of their ends are at one time.
+fn draw_spans(luck: &mut StdRng, count: usize) -> Vec<[usize; 2]> {
+    let span = |nth| {
+        let call = luck.random_range(0..30);
+        [16 * call + nth, 16 * (call + luck.random_range(0..10)) + 8 + nth]
+    };
+    (0..count).map(span).collect()
+}
+
+fn text_of(spans: &[[usize; 2]], operations: &[(&str, serde_json::Value)]) -> String {
+    let lines = (0..).zip(spans.iter().zip(operations)).flat_map(|(process, ([call, end], (function, value)))| {
+        [(call, "invoke"), (end, "ok")]
+            .map(|(at, kind)| (at, json!({"type": kind, "process": process, "f": function, "value": value})))
+    });
+    lines.sorted_by_key(|(at, _)| **at).map(|(_, line)| line).join("\n")
+}
+
+/// All orders that keep that of time.
+fn orders(spans: &[[usize; 2]]) -> impl Iterator<Item = Vec<usize>> {
+    let keeps_time = |order: &Vec<usize>| {
+        order.iter().enumerate().all(|(nth, one)| order[nth..].iter().all(|later| spans[*later][1] > spans[*one][0]))
+    };
+    (0..spans.len()).permutations(spans.len()).filter(keeps_time)
+}
+
+#[test]
+fn a_set_is_sound_just_if_some_order_explains_each_element() {
+    let mut counts = [0; 2];
+    for seed in 0..3000 {
+        let luck = &mut StdRng::seed_from_u64(seed);
+        let (spans, mut reads) = (draw_spans(luck, 5), [const { Vec::new() }; 5]);
+        reads[2..].iter_mut().for_each(|read| read.extend((0..2).filter(|_| luck.random::<bool>())));
+        let operations =
+            Vec::from_iter((0..5).map(|nth| if nth < 2 { ("add", json!(nth)) } else { ("read", json!(reads[nth])) }));
+        let explains = |order: &[usize], add: usize| {
+            let place = order.iter().position(|it| *it == add).unwrap();
+            order.iter().enumerate().all(|(nth, it)| *it < 2 || reads[*it].contains(&add) == (nth > place))
+        };
+        let exists = (0..2).all(|add| orders(&spans).any(|order| explains(&order, add)));
+        let text = text_of(&spans, &operations);
+        assert_eq!(judge(&text, Set, Linearizable).anomalies.is_empty(), exists, "{text}");
+        counts[usize::from(exists)] += 1;
+    }
+    assert!(counts.iter().all(|count| *count > 200), "{counts:?}");
+}
+
+#[test]
+fn a_queue_is_in_order_just_if_some_order_explains_it() {
+    let mut counts = [0; 2];
+    for seed in 0..3000 {
+        let mut spans = draw_spans(&mut StdRng::seed_from_u64(seed), 6);
+        spans[3..].iter_mut().flatten().for_each(|at| *at += 160);
+        let operations =
+            Vec::from_iter((0..6).map(|nth| (if nth < 3 { "enqueue" } else { "dequeue" }, json!(nth % 3))));
+        let is_first_out = |order: Vec<usize>| {
+            let mut queue = std::collections::VecDeque::new();
+            order
+                .into_iter()
+                .all(|it| if it < 3 { (queue.push_back(it), true).1 } else { queue.pop_front() == Some(it - 3) })
+        };
+        let (exists, text) = (orders(&spans).any(is_first_out), text_of(&spans, &operations));
+        assert_eq!(judge(&text, Queue, Linearizable).anomalies.is_empty(), exists, "{text}");
+        counts[usize::from(exists)] += 1;
+    }
+    assert!(counts.iter().all(|count| *count > 200), "{counts:?}");
+}
+
+#[test]
+fn a_write_must_succeed_soon_after_the_last_fault_if_clients_try() {
+    // Each operation takes the first of two seconds. The fault ends at 1.5 s, so a write is due by 6.5 s.
+    let over = Faults::Over { last_ns: Some(1_500_000_000), now_ns: 60_000_000_000 };
+    for (operations, faults, expected) in [
+        ("write 1; write 2!; write 3", over, "pass"),
+        ("write 1; write 2!; write 2?; write 2!; write 3", over, "late-recovery"),
+        ("write 1; write 2!; read 1; read 1; write 3!", over, "late-recovery"),
+        ("write 1; write 2!", over, "did not keep writing"),
+        ("write 1; read 1; read 1; read 1; write 3", over, "did not keep writing"),
+        ("write 1; write 2", Faults::Ongoing, "before its faults were over"),
+        ("write 1", Faults::Over { last_ns: None, now_ns: 5 }, "pass"),
+    ] {
+        let mut reader =
+            Reader::new(Settings { model: Some(Register), recovers_within: Some(5.0), ..Settings::default() });
+        reader.read(serial(operations).as_bytes());
+        let found = cause(&reader.judge(faults)[0]);
+        assert!(found.contains(expected), "{operations}: {found}");
+    }
+}

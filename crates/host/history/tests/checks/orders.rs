@@ -1,0 +1,169 @@
+//! Small drawn histories get the verdict of a search of all orders, which knows nothing of graphs.
+
+use crate::judge;
+use itertools::Itertools;
+use lockstep_history::{Level, Level::*, Model, Verdict};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use serde_json::json;
+
+const KEYS: usize = 2;
+type State = [Vec<u32>; KEYS];
+
+#[derive(Clone, Debug)]
+enum Step {
+    Append(usize, u32),
+    Read(usize, Vec<u32>),
+}
+
+#[derive(Clone, Debug)]
+struct Transaction {
+    steps: Vec<Step>,
+    outcome: &'static str,
+    process: usize,
+    call: usize,
+    end: usize,
+}
+
+impl Transaction {
+    fn appends(&self, key: usize, steps: usize) -> impl Iterator<Item = u32> {
+        self.steps[..steps].iter().filter_map(move |step| match step {
+            Step::Append(its, element) if *its == key => Some(*element),
+            _ => None,
+        })
+    }
+
+    fn applied_to(&self, state: &State) -> State {
+        std::array::from_fn(|key| state[key].iter().copied().chain(self.appends(key, self.steps.len())).collect())
+    }
+
+    /// Whether a step saw this state and its transaction's own appends.
+    fn sees(&self, step: usize, state: &State) -> bool {
+        let Step::Read(key, seen) = &self.steps[step] else { return true };
+        self.outcome != "ok" || state[*key].iter().copied().chain(self.appends(*key, step)).eq(seen.iter().copied())
+    }
+
+    /// Whether it can commit after these, which went through these states.
+    fn fits(&self, level: Level, all: &[Transaction], before: &[usize], states: &[State]) -> bool {
+        let (mut steps, last) = (0..self.steps.len(), &states[before.len()]);
+        let is_unchanged = |state: &State, steps| {
+            (0..KEYS).all(|key| self.appends(key, steps).next().is_none() || state[key] == last[key])
+        };
+        if level == ReadCommitted {
+            return steps.all(|step| {
+                let is_locked =
+                    matches!(self.steps[step], Step::Read(key, _) if self.appends(key, step).next().is_some());
+                if is_locked { self.sees(step, last) } else { states.iter().any(|state| self.sees(step, state)) }
+            });
+        }
+        let must_see = |other: &Transaction| match level {
+            _ if other.outcome != "ok" || other.end > self.call => false,
+            StrictSerializable | StrongSnapshotIsolation => true,
+            StrongSessionSerializable | StrongSessionSnapshotIsolation => other.process == self.process,
+            _ => false,
+        };
+        let has_snapshots =
+            matches!(level, SnapshotIsolation | StrongSessionSnapshotIsolation | StrongSnapshotIsolation);
+        (if has_snapshots { 0 } else { before.len() }..=before.len()).any(|snapshot| {
+            (0..all.len()).all(|other| !must_see(&all[other]) || before[..snapshot].contains(&other))
+                && is_unchanged(&states[snapshot], self.steps.len())
+                && steps.clone().all(|step| self.sees(step, &states[snapshot]))
+        })
+    }
+}
+
+fn has_order(level: Level, all: &[Transaction], before: &mut Vec<usize>, states: &mut Vec<State>) -> bool {
+    let left = Vec::from_iter((0..all.len()).filter(|nth| !before.contains(nth) && all[*nth].outcome != "fail"));
+    left.iter().all(|nth| all[*nth].outcome == "info")
+        || left.into_iter().any(|next| {
+            all[next].fits(level, all, before, states) && {
+                states.push(all[next].applied_to(&states[before.len()]));
+                before.push(next);
+                let found = has_order(level, all, before, states);
+                _ = (before.pop(), states.pop());
+                found
+            }
+        })
+}
+
+/// Transactions commit in some order, and read mostly recent states. A few reads are then spoiled.
+fn draw(luck: &mut StdRng, ends_with_read: bool) -> Vec<Transaction> {
+    let (mut all, mut states, mut elements) = (Vec::<Transaction>::new(), vec![State::default()], 0..);
+    for nth in 0..luck.random_range(2..=5) {
+        let outcome = ["ok", "ok", "ok", "ok", "ok", "ok", "info", "fail"][luck.random_range(0..8)];
+        let call = 10 * nth + luck.random_range(0..25);
+        let mut new =
+            Transaction { steps: Vec::new(), outcome, process: nth, call, end: call + luck.random_range(1..25) };
+        let mut snapshot = states.len() - 1;
+        for step in 0..luck.random_range(1..=3) {
+            if luck.random_ratio(1, if step == 0 { 2 } else { 6 }) {
+                snapshot = luck.random_range(0..states.len());
+            }
+            let key = luck.random_range(0..KEYS);
+            let mut seen = Vec::from_iter(states[snapshot][key].iter().copied().chain(new.appends(key, step)));
+            match luck.random_range(0..40) {
+                0 => seen.shuffle(luck),
+                1 => _ = seen.pop(),
+                2 => seen.push(luck.random_range(0..6)),
+                _ => {}
+            }
+            new.steps.push(if luck.random() {
+                Step::Read(key, seen)
+            } else {
+                Step::Append(key, elements.next().unwrap())
+            });
+        }
+        if outcome == "ok" || luck.random_ratio(1, 3) {
+            states.push(new.applied_to(states.last().unwrap()));
+        }
+        all.push(new);
+    }
+    if ends_with_read {
+        let steps = states.pop().unwrap().into_iter().enumerate().map(|(key, list)| Step::Read(key, list)).collect();
+        all.push(Transaction { steps, outcome: "ok", process: all.len(), call: 200, end: 201 });
+    }
+    all.sort_by_key(|it| it.call);
+    for nth in 0..all.len() {
+        (all[nth].call, all[nth].end) = (16 * all[nth].call + nth, 16 * all[nth].end + 8 + nth);
+        let is_free = |process: &usize| all[..nth].iter().all(|it| it.process != *process || it.end < all[nth].call);
+        all[nth].process = (luck.random_range(0..2)..).find(is_free).unwrap();
+    }
+    all
+}
+
+fn text_of(all: &[Transaction]) -> String {
+    let line = |it: &Transaction, kind: &str| {
+        let step = |step: &Step| match step {
+            Step::Append(key, element) => json!(["append", key, element]),
+            Step::Read(key, seen) => json!(["r", key, (kind == "ok").then_some(seen)]),
+        };
+        json!({"type": kind, "process": it.process, "value": Vec::from_iter(it.steps.iter().map(step))})
+    };
+    let lines = all.iter().flat_map(|it| [(it.call, line(it, "invoke")), (it.end, line(it, it.outcome))]);
+    lines.sorted_by_key(|(at, _)| *at).map(|(_, line)| line).join("\n")
+}
+
+#[test]
+fn list_append_agrees_with_a_search_of_all_orders_at_every_level() {
+    let levels = Model::ListAppend.levels().iter().filter(|level| **level != ReadUncommitted);
+    let mut counts = Vec::from_iter(levels.map(|level| (*level, [0; 2])));
+    for seed in 0..20_000 {
+        let ends_with_read = seed % 2 == 0;
+        let all = draw(&mut StdRng::seed_from_u64(seed), ends_with_read);
+        let text = text_of(&all);
+        for (level, counts) in &mut counts {
+            let (judged, exists) = (
+                judge(&text, Model::ListAppend, *level),
+                has_order(*level, &all, &mut vec![], &mut vec![State::default()]),
+            );
+            assert!(!matches!(judged.verdict, Verdict::Unchecked(_)), "{:?}\n{text}", judged.verdict);
+            // Snapshot isolation needs the order of all appends, which only a read at the end shows.
+            if exists || ends_with_read || !level.to_string().contains("snapshot") {
+                assert_eq!(judged.anomalies.is_empty(), exists, "{level} {seed} {:?}\n{text}", judged.report.anomalies);
+                counts[usize::from(exists)] += 1;
+            }
+            let sentences = judged.anomalies.iter().flat_map(|anomaly| &anomaly.explanation);
+            sentences.for_each(|sentence| assert!(!sentence.contains("depends on it"), "{sentence}\n{text}"));
+        }
+    }
+    assert!(counts.iter().all(|(_, counts)| counts.iter().all(|count| *count > 2000)), "{counts:?}");
+}

@@ -1,0 +1,333 @@
+//! Keeps the operations that members record, and has them checked.
+//!
+//! One member's history is checked as soon as it asks. One that several members record is *joined*: the request goes to all
+//! parts, each sends what its members have recorded since the last time, and the asker's part checks it once all have.
+
+use super::{StopReason, World, assertions::clipped};
+use lockstep_history::{Faults, Judgement, Settings, Verdict, kept, register};
+use lockstep_record::Cause;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// The most text that one member may record, and how many histories.
+const MAX_BYTES: usize = 512 << 20;
+const MAX_HISTORIES: usize = 10_000;
+/// How many of a member's histories its record tells of.
+const MAX_REPORTS: usize = 16;
+const SENT_BYTES: usize = 256 << 10;
+
+/// What all parts must hear of a member's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HistoryNews {
+    Opened,
+    /// It has handed over a key's operations with times of its own, which cannot be joined with another member's.
+    HandedOver,
+    WantsCheck,
+    Recorded {
+        instance: String,
+        text: String,
+    },
+    /// All that it had recorded at a request for a check has been sent.
+    Sent,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Histories {
+    by_name: BTreeMap<String, History>,
+    /// The checks of joined histories that are under way, in order.
+    checks: VecDeque<Check>,
+    /// By member, how many bytes and histories it has recorded.
+    used: BTreeMap<u16, [usize; 2]>,
+    /// What this part has yet to ask for, with the slot of the member for which it does.
+    requests: Vec<(usize, StopReason)>,
+    pub last_fault_ns: Option<u64>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct History {
+    /// The members that all parts know to have it.
+    members: BTreeSet<u16>,
+    has_own_times: bool,
+    /// By member and instance. A member's instances are checked apart, and only on request, unless the history is joined.
+    logs: BTreeMap<u16, BTreeMap<String, Log>>,
+    /// Since when it has proved nothing, and why.
+    doubt: Option<(u64, String)>,
+    /// A key or an instance has proved something, so that another need not.
+    has_proof: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Log {
+    text: String,
+    sent_bytes: usize,
+    /// When it began, or had its first operation, until a check has covered that.
+    unchecked_ns: Option<u64>,
+    has_call: bool,
+    /// Its member has asked for a check since its last line.
+    is_settled: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Check {
+    name: String,
+    member: u16,
+    at_ns: u64,
+    awaited: BTreeSet<u16>,
+}
+
+/// What is read of a line before its history is checked.
+#[derive(Deserialize)]
+struct Heading {
+    #[serde(rename = "type")]
+    kind: String,
+    #[serde(default)]
+    instance: String,
+}
+
+impl Histories {
+    pub fn are_being_checked(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let logs = self.by_name.values().flat_map(|history| history.logs.values().flatten());
+        logs.map(|(instance, log)| size_of::<(History, Log)>() + instance.len() + log.text.capacity()).sum()
+    }
+
+    pub fn are_possible(&self, members: usize) -> bool {
+        let is_member = |member: &u16| usize::from(*member) < members;
+        let is_sound = |log: &Log| log.text.is_char_boundary(log.sent_bytes);
+        let is_possible = |it: &History| {
+            it.members.iter().chain(it.logs.keys()).all(is_member)
+                && it.logs.values().flat_map(|it| it.values()).all(is_sound)
+        };
+        self.by_name.values().all(is_possible)
+            && self.checks.iter().all(|check| check.awaited.iter().chain([&check.member]).all(is_member))
+            && self.used.values().flatten().all(|used| *used <= 2 * MAX_BYTES)
+            && self.requests.is_empty()
+    }
+}
+
+impl World {
+    /// Takes a line of the history with this name, and returns it as it is kept.
+    pub(super) fn hear_operation(&mut self, slot: usize, at_ns: u64, name: &str, line: &[u8]) -> Vec<u8> {
+        let record = &self.members[slot].record;
+        let line = kept::stamped(line, &record.name, at_ns);
+        let text = str::from_utf8(&line).map_err(|error| error.to_string());
+        match text.and_then(|text| Ok((text, serde_json::from_str(text).map_err(|error| error.to_string())?))) {
+            Err(why) => self.give_up(slot, at_ns, name, &format!("a line of it is malformed: {}", clipped(&why))),
+            Ok((_, Heading { kind, instance })) if kind == "check" => self.ask_check(slot, at_ns, name, &instance),
+            Ok((text, Heading { kind, instance })) => {
+                if let Some(log) = self.log_with_room(slot, at_ns, name, instance, text.len(), HistoryNews::Opened) {
+                    if log.text.is_empty() || kind == "invoke" && !std::mem::replace(&mut log.has_call, true) {
+                        log.unchecked_ns = Some(at_ns);
+                    }
+                    log.text.extend([text, "\n"]);
+                    log.is_settled = false;
+                }
+            }
+        }
+        line
+    }
+
+    /// Takes a line that has all of a key's operations.
+    pub(super) fn hear_key(&mut self, slot: usize, at_ns: u64, key: &register::History) {
+        let name = clipped(&key.name);
+        if self.log_with_room(slot, at_ns, name, "keys".to_owned(), 0, HistoryNews::HandedOver).is_some() {
+            self.conclude(slot, at_ns, name, key.judge(), true);
+        }
+    }
+
+    /// The whole cluster hears `news` when a member first uses a name.
+    fn log_with_room(
+        &mut self,
+        slot: usize,
+        at_ns: u64,
+        name: &str,
+        instance: String,
+        bytes: usize,
+        news: HistoryNews,
+    ) -> Option<&mut Log> {
+        let member = self.members[slot].record.index;
+        let logs = self.histories.by_name.get(name).and_then(|history| history.logs.get(&member));
+        let (is_first, is_new) = (logs.is_none(), logs.is_none_or(|logs| !logs.contains_key(&instance)));
+        let used = self.histories.used.entry(member).or_default();
+        let wanted = [used[0] + bytes, used[1] + usize::from(is_new)];
+        if wanted[0] > MAX_BYTES || wanted[1] > MAX_HISTORIES || clipped(name) != name {
+            let why = format!("a member may record 512 MiB, in {MAX_HISTORIES} histories with names of 1000 bytes");
+            self.give_up(slot, at_ns, name, &why);
+            return None;
+        }
+        *used = wanted;
+        if is_first && !self.plan.episode.predates(5) {
+            self.tell_of_history(slot, at_ns, name, news);
+        }
+        let history = self.histories.by_name.entry(name.to_owned()).or_default();
+        Some(history.logs.entry(member).or_default().entry(instance).or_default())
+    }
+
+    fn tell_of_history(&mut self, slot: usize, at_ns: u64, name: &str, news: HistoryNews) {
+        let member = self.members[slot].record.index;
+        self.histories.requests.push((slot, StopReason::History { member, name: name.to_owned(), at_ns, news }));
+    }
+
+    fn give_up(&mut self, slot: usize, at_ns: u64, name: &str, why: &str) {
+        let request = self.leave_unchecked(slot, at_ns, format!("{} cannot be checked: {why}", clipped(name)));
+        self.histories.requests.extend(request.map(|request| (slot, request)));
+    }
+
+    /// What histories need the cluster to stop for, each with the slot of its member.
+    pub fn take_requests_of_histories(&mut self) -> Vec<(usize, StopReason)> {
+        std::mem::take(&mut self.histories.requests)
+    }
+
+    /// A member's command has succeeded, so what it has recorded is checked even if it has not asked.
+    pub fn check_histories_of(&mut self, slot: usize, at_ns: u64) {
+        let member = self.members[slot].record.index;
+        let is_open = |history: &History| {
+            history.logs.get(&member).and_then(|logs| logs.get("")).is_some_and(|log| !log.is_settled)
+        };
+        let open = self.histories.by_name.iter().filter(|(_, history)| is_open(history));
+        for name in Vec::from_iter(open.map(|(name, _)| name.clone())) {
+            self.ask_check(slot, at_ns, &name, "");
+        }
+    }
+
+    fn ask_check(&mut self, slot: usize, at_ns: u64, name: &str, instance: &str) {
+        let (member, faults) = (self.members[slot].record.index, self.state_of_faults(at_ns));
+        let history = self.histories.by_name.get_mut(name);
+        let is_joined = history.as_ref().is_some_and(|it| it.members.iter().any(|other| *other != member));
+        let Some(log) = history.and_then(|it| it.logs.get_mut(&member)?.get_mut(instance)) else {
+            return self.give_up(slot, at_ns, name, "a member asks for a check without having opened it");
+        };
+        log.is_settled = true;
+        if is_joined {
+            return self.tell_of_history(slot, at_ns, name, HistoryNews::WantsCheck);
+        }
+        log.unchecked_ns = None;
+        for judgement in kept::judge(&[log.text.as_bytes()], at_ns, Settings::default(), faults) {
+            self.report(slot, &judgement);
+            self.conclude(slot, at_ns, name, judgement, !instance.is_empty());
+        }
+    }
+
+    fn state_of_faults(&self, now_ns: u64) -> Faults {
+        match self.faults.is_empty() {
+            true => Faults::Over { last_ns: self.histories.last_fault_ns.map(|ns| ns as i64), now_ns: now_ns as i64 },
+            false => Faults::Ongoing,
+        }
+    }
+
+    /// All parts hear it at one stop.
+    pub(super) fn hear_history(&mut self, member: u16, name: &str, at_ns: u64, news: &HistoryNews, now_ns: u64) {
+        let own_slot = self.slot_of(member);
+        let history = self.histories.by_name.entry(name.to_owned()).or_default();
+        match news {
+            HistoryNews::Opened | HistoryNews::HandedOver => {
+                history.has_own_times |= *news == HistoryNews::HandedOver;
+                history.members.insert(member);
+                if let Some(&first) = history.members.iter().find(|first| history.has_own_times && **first != member) {
+                    let [first, second] = [first, member].map(|it| &self.plan.names[usize::from(it)]);
+                    let why = format!(
+                        "both {first} and {second} have a part of it, and whole keys have no common clock: \
+                        record each operation as it happens, or give the histories different names if they share no key"
+                    );
+                    self.findings.cut_off.get_or_insert((Cause::Unchecked, format!("{name} cannot be checked: {why}")));
+                    own_slot.into_iter().for_each(|slot| self.give_up(slot, at_ns, name, &why));
+                }
+            }
+            HistoryNews::WantsCheck => {
+                let awaited = history.members.clone();
+                awaited.iter().for_each(|member| self.send_recorded(*member, name, now_ns));
+                self.histories.checks.push_back(Check { name: name.to_owned(), member, at_ns, awaited });
+            }
+            HistoryNews::Recorded { instance, text } if own_slot.is_none() => {
+                history.logs.entry(member).or_default().entry(instance.clone()).or_default().text.push_str(text);
+            }
+            HistoryNews::Recorded { .. } => {}
+            HistoryNews::Sent => {
+                _ = self.histories.checks.iter_mut().any(|check| check.name == name && check.awaited.remove(&member));
+                while let Some(check) = self.histories.checks.pop_front_if(|check| check.awaited.is_empty()) {
+                    self.check_joined(check);
+                }
+            }
+        }
+    }
+
+    fn send_recorded(&mut self, member: u16, name: &str, now_ns: u64) {
+        let Some(slot) = self.slot_of(member) else { return };
+        let logs = self.histories.by_name.get_mut(name).and_then(|history| history.logs.get_mut(&member));
+        let mut news = Vec::new();
+        for (instance, Log { text, sent_bytes, .. }) in logs.into_iter().flatten() {
+            while *sent_bytes < text.len() {
+                let end = text.floor_char_boundary(*sent_bytes + SENT_BYTES);
+                let text = text[std::mem::replace(sent_bytes, end)..end].to_owned();
+                news.push(HistoryNews::Recorded { instance: instance.clone(), text });
+            }
+        }
+        news.into_iter().chain([HistoryNews::Sent]).for_each(|news| self.tell_of_history(slot, now_ns, name, news));
+    }
+
+    fn check_joined(&mut self, Check { name, member, at_ns, .. }: Check) {
+        let (slot, faults) = (self.slot_of(member), self.state_of_faults(at_ns));
+        self.members.iter_mut().for_each(|member| member.record.histories.retain(|report| report.name != name));
+        let history = self.histories.by_name.entry(name.clone()).or_default();
+        history.doubt = None;
+        let mut texts = Vec::new();
+        for log in history.logs.values_mut().flat_map(|logs| logs.values_mut()) {
+            log.unchecked_ns.take_if(|unchecked_ns| *unchecked_ns <= at_ns);
+            // A later check may have begun to send more.
+            texts.push(&log.text.as_bytes()[..log.text.rfind('\n').map_or(0, |end| end + 1)]);
+        }
+        let Some(slot) = slot else { return };
+        for judgement in kept::judge(&texts, at_ns, Settings::default(), faults) {
+            self.report(slot, &judgement);
+            self.conclude(slot, at_ns, &name, judgement, false);
+        }
+    }
+
+    fn report(&mut self, slot: usize, Judgement { report, .. }: &Judgement) {
+        let reports = &mut self.members[slot].record.histories;
+        reports.retain(|earlier| earlier.name != report.name);
+        reports.extend((reports.len() < MAX_REPORTS && !report.model.is_empty()).then(|| report.clone()));
+    }
+
+    /// A history counts as an `always`. It breaks the one of its gravest anomaly that is not muted.
+    fn conclude(&mut self, slot: usize, at_ns: u64, name: &str, mut judgement: Judgement, is_one_of_many: bool) {
+        name.clone_into(&mut judgement.report.name);
+        let history = self.histories.by_name.entry(name.to_owned()).or_default();
+        let is_excused = self.plan.episode.predates(5) || is_one_of_many && history.has_proof;
+        history.has_proof |= judgement.verdict == Verdict::Sound;
+        history.doubt = judgement.doubt().filter(|_| !is_excused).map(|why| (at_ns, why));
+        for anomaly in &judgement.anomalies {
+            let details = anomaly.explanation.first().filter(|_| !anomaly.key.is_empty()).map(String::as_str);
+            let (fails, request) = self.assert(slot, at_ns, anomaly.assertion(), false, details);
+            self.histories.requests.extend(request.map(|request| (slot, request)));
+            if fails {
+                self.members[slot].record.broken_history.get_or_insert_with(|| anomaly.clone());
+                return;
+            }
+        }
+        if let Verdict::Unchecked(why) = &judgement.verdict {
+            self.give_up(slot, at_ns, name, clipped(why));
+        } else if judgement.anomalies.is_empty() {
+            self.assert(slot, at_ns, format!("{name} is {}", judgement.report.level), true, None);
+        }
+    }
+
+    /// When a history first proved nothing, and why, unless a later check has made up for that.
+    pub(super) fn first_unproven_history(&self) -> Option<(u64, String)> {
+        let of_history = |(name, history): (&String, &History)| {
+            let unchecked = history.logs.iter().filter_map(|(member, logs)| {
+                let (at_ns, member) = (logs.get("")?.unchecked_ns?, &self.plan.names[usize::from(*member)]);
+                Some((
+                    at_ns,
+                    format!("{name} was not checked, since {member} neither asked for that nor exited with 0"),
+                ))
+            });
+            unchecked.chain(history.doubt.clone()).min()
+        };
+        let late = |check: &Check| (check.at_ns, format!("{} was not checked before the end", check.name));
+        self.histories.by_name.iter().filter_map(of_history).chain(self.histories.checks.iter().map(late)).min()
+    }
+}
