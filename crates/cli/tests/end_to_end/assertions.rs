@@ -189,8 +189,9 @@ fn a_wrong_refusal_fails_and_its_history_is_kept_and_drawn() {
     scratch
         .run(&(verdict_member("m", &["python3", "-c", driver]) + "env = { PYTHONPATH = '/run/lockstep' }\n"), &[])
         .exits(1);
-    let kept: Value = serde_json::from_str(&scratch.shell("cat out/episode/m.histories")).unwrap();
-    assert_eq!(kept["lockstep_history"]["operations"][0]["action"]["write"], 777);
+    let kept: Value = serde_json::from_str(&scratch.shell("grep -m1 invoke out/episode/m.histories")).unwrap();
+    assert!(kept["f"] == "write" && kept["value"] == 777, "{kept}");
+    scratch.lockstep(&["check-history", "out/episode/m.histories"]).exits(1);
     let page = scratch.shell(&format!("{BINARY} timeline out/episode && cat timeline.html"));
     assert!(page.contains(r#""role":"impossible","text":"refuse to replace 777 by 2""#), "{page}");
     assert!(page.contains(r#""role":"conflicting","text":"write 777""#));
@@ -332,12 +333,12 @@ else: file = os.open(output, os.O_RDWR | os.O_CREAT); os.ftruncate(file, 0); os.
 #[test]
 fn a_history_is_checked_exactly_and_as_it_was_at_one_moment() {
     let write = |value| format!("h.write('x', {value}, lambda: None)");
-    // The swap is refused for a later write, both as soon as the check has begun to copy the operations.
+    // The swap is refused for a later write, both as soon as the check has begun to write its line.
     let overtaken = "import sys, threading; go = threading.Event(); h.write('x', 1, lambda: None)
 def refuse(): go.wait(); h.write('x', 2, lambda: None); return False
 other = threading.Thread(target=h.compare_and_set, args=('x', 1, 3, refuse)); other.start(); other.join(1)
 def interrupt(frame, event, function):
-    if event == 'c_call' and function.__qualname__ == 'dict.copy': go.set(); other.join(1)
+    if event == 'c_call' and function.__name__ == 'write': go.set(); other.join(1)
 sys.setprofile(interrupt)";
     for (operations, outcome) in [
         (format!("{}; {}; h.read('x', lambda: 2**70)", write("2**70"), write("2**70 + 1")), "fail"),
@@ -592,14 +593,27 @@ fn a_history_that_two_members_share_is_no_pass_on_one_host_or_two() {
         let script = format!("from lockstep_guest import *; h = History({name:?}); {steps}; h.check()");
         verdict_member(member, &["python3", "-c", &script]) + "env = { PYTHONPATH = '/run/lockstep' }\n"
     };
-    for (name, outcome) in [("kv", "incomplete"), ("other", "pass")] {
+    let operations = r#"[{"action":{"write":1},"call_ns":0,"return_ns":1}]"#;
+    let whole = format!(r#"{{"lockstep_history":{{"name":"kv","key":"x","operations":{operations}}}}}"#);
+    let of_whole_keys = verdict_member("writer", &["sh", "-c", &format!("echo '{whole}' > /run/lockstep/assertions")]);
+    let of_operations = driver("writer", "kv", "h.write('x', 1, int); h.check()");
+    for (writer, name, outcome) in [
+        (&of_operations, "kv", "fail"),
+        (&of_operations, "other", "pass"),
+        (&of_whole_keys, "kv", "incomplete"),
+        (&of_whole_keys, "other", "pass"),
+    ] {
         let reader = driver("reader", name, "sleep_until(10); h.read('x', lambda: None)");
         for hosts in [&[][..], crate::support::TWO_HOSTS] {
             let scratch = Scratch::new();
-            scratch.run(&(driver("writer", "kv", "h.write('x', 1, int); h.check()") + &reader), hosts);
+            scratch.run(&format!("{writer}{reader}"), hosts);
             let report = scratch.report("episode");
             assert_eq!(report["outcome"], outcome);
-            assert_eq!(report["reason"].to_string().contains("both writer and reader"), name == "kv", "{report}");
+            assert_eq!(
+                report["reason"].to_string().contains("both writer and reader"),
+                outcome == "incomplete",
+                "{report}"
+            );
         }
     }
 }
