@@ -120,7 +120,7 @@ class NotDone(Exception):
 
 
 class Operation(NamedTuple):
-    """What a workload asks a client to do. Only a register's has a ``key``."""
+    """What a workload asks a client to do. Only a register's and a log's have a ``key``."""
 
     f: str
     value: Any = None
@@ -202,7 +202,7 @@ class History:
             client = f"{os.getpid()}.{threading.get_native_id()}"
             if self._busy.setdefault(client, mark) is not mark:
                 client = f"{client}.{next(_numbers)}"
-        has_key = self._model == "register" and f != "read-all"
+        has_key = self._model in ("register", "log") and f != "read-all"
         call = {"process": client, "f": f, "key": _text(key) if has_key else None, "value": value, "node": node}
 
         def end(type: str, **changes: object) -> None:
@@ -224,7 +224,7 @@ class History:
         self._note(type="invoke", **call)
         with unless_raised():
             result = do()
-        return _then(result, lambda result: end("ok", **_outcome(f, result)), unless_raised)
+        return _then(result, lambda result: end("ok", **_outcome(f, value, result)), unless_raised)
 
     def check(self) -> None:
         """Has Lockstep check the operations so far. An anomaly fails the episode.
@@ -286,13 +286,15 @@ class History:
         self._is_open = True
 
 
-def _outcome(f: str, result: Any) -> dict[str, object]:
+def _outcome(f: str, value: object, result: Any) -> dict[str, object]:
     """What an operation's result changes in its line."""
     if f == "cas":
         return {} if result else {"f": "refused-cas"}
     if f == "read-all":
-        return {"value": _frozen({_text(key): value for key, value in result.items()})}
-    if f in ("read", "txn", "dequeue", "drain"):
+        return {"value": _frozen({_text(key): its for key, its in result.items()})}
+    if f == "send":
+        return {"value": [_frozen(result), value]}
+    if f in ("read", "txn", "dequeue", "drain", "poll"):
         return {"value": _frozen(list(result) if isinstance(result, (set, frozenset)) else result)}
     return {}
 
@@ -350,7 +352,7 @@ class _Client:
 # Unlike the module's own generator, it gives each branch of a fork other numbers.
 _luck = random.SystemRandom()
 _numbers = itertools.count()
-_Insist = Callable[[Operation], object]
+_Insist = Callable[[Operation], Any]
 
 
 class _Workload:
@@ -390,16 +392,22 @@ class _Registers(_Workload):
 
 
 class _Lists(_Workload):
+    write = "append"
+
     def draw(self) -> Operation:
         return Operation("txn", [self.step() for _ in range(_luck.randint(1, 4))])
 
     def step(self) -> list[object]:
         key = self.key(64)
-        return ["r", key, None] if _luck.random() < 0.5 else ["append", key, self.uses[key]]
+        return ["r", key, None] if _luck.random() < 0.5 else [self.write, key, self.uses[key]]
 
     def finish(self, history: History, insist: _Insist) -> None:
         for key in list(self.uses):
             insist(Operation("txn", [["r", key, None]]))
+
+
+class _Cells(_Lists):
+    write = "w"
 
 
 class _Set(_Workload):
@@ -421,6 +429,20 @@ class _Queue(_Workload):
         history.perform("drain", None, drain)
 
 
+class _Logs(_Workload):
+    def draw(self) -> Operation:
+        key = self.key(200)
+        if _luck.random() < 0.7:
+            return Operation("send", next(self.values), key)
+        return Operation("poll", _luck.randrange(self.uses[key]), key)
+
+    def finish(self, history: History, insist: _Insist) -> None:
+        for key in list(self.uses):
+            offset = 0
+            while found := insist(Operation("poll", offset, key)):
+                offset = max(offset, *(its for its, _ in found)) + 1
+
+
 class _Bank(_Workload):
     def draw(self) -> Operation:
         source, target = _luck.sample(range(8), 2)
@@ -428,7 +450,15 @@ class _Bank(_Workload):
         return _luck.choice([transfer, Operation("read")])
 
 
-_WORKLOADS = {"register": _Registers, "list-append": _Lists, "set": _Set, "queue": _Queue, "bank": _Bank}
+_WORKLOADS = {
+    "register": _Registers,
+    "list-append": _Lists,
+    "rw-register": _Cells,
+    "set": _Set,
+    "queue": _Queue,
+    "log": _Logs,
+    "bank": _Bank,
+}
 
 
 def _report(value: object) -> None:

@@ -8,8 +8,9 @@ from lockstep_guest import History, NotDone, Operation
 
 def connect(node: str) -> Any:
     channel = pika.BlockingConnection(pika.ConnectionParameters(node, heartbeat=2, socket_timeout=2)).channel()
-    channel.confirm_delivery()
-    channel.queue_declare("jobs", durable=True, arguments={"x-queue-type": sys.argv[1]})
+    if sys.argv[1] == "on":
+        channel.confirm_delivery()
+    channel.queue_declare("jobs", durable=True, arguments={"x-queue-type": "quorum"})
     return channel
 
 

@@ -98,10 +98,10 @@ fn anomalies_of(scratch: &Scratch, episode: &str) -> (Vec<String>, bool) {
 }
 
 #[test]
-fn a_history_finds_the_messages_that_a_classic_queue_loses_and_a_quorum_queue_keeps() {
-    for (kind, expected) in [("quorum", (vec![], true)), ("classic", (vec!["lost-message".to_owned()], false))] {
+fn a_history_finds_the_messages_that_rabbitmq_loses_just_without_confirms() {
+    for (confirms, expected) in [("on", (vec![], true)), ("off", (vec!["lost-message".to_owned()], false))] {
         let scratch = Scratch::new();
-        scratch.run_example("rabbitmq", "history", &["--seed=1", "--set", &format!("type={kind}")]);
+        scratch.run_example("rabbitmq", "history", &["--seed=1", "--set", &format!("confirms={confirms}")]);
         assert_eq!(anomalies_of(&scratch, "history"), expected);
     }
 }

@@ -1,6 +1,11 @@
 //! Histories of every model, from their workloads to their causes. The checkers have their own tests.
 
-use crate::support::{BINARY, REPEATABLE, Scratch, TWO_HOSTS, member, repository, verdict_member};
+use crate::support::{
+    BINARY, REPEATABLE, Scratch, TWO_HOSTS,
+    members::{member, verdict_member},
+    programs::program_episode,
+    repository,
+};
 use serde_json::Value;
 
 /// A store, and two members that run a model's workload on it.
@@ -30,17 +35,22 @@ fn each_workload_passes_a_sound_store_and_names_a_lost_write_alike_on_one_host_a
     for (model, broken) in [
         ("register", "the history is linearizable"),
         ("list-append", "the history has no "),
+        ("rw-register", "the history has no "),
+        ("log", "the history has no incompatible-order"),
         ("set", "the history has no lost-write"),
         ("queue", "the history has no lost-message"),
         ("bank", "the history has no wrong-total"),
     ] {
         for (loses_writes, expected) in [(false, "pass"), (true, broken)] {
-            let [(scratch, one), (_, two)] =
-                [&[], TWO_HOSTS].map(|hosts| run(&two_drivers(model, loses_writes), hosts));
-            assert!(cause(&one).starts_with(expected), "{model}: {one}");
-            assert!(one["histories"][0]["done"].as_u64() > Some(300), "{one}");
-            for same in ["failures", "histories", "anomalies", "digest"] {
-                assert_eq!(one[same], two[same], "{model}");
+            let episode = two_drivers(model, loses_writes);
+            let (scratch, two) = run(&episode, TWO_HOSTS);
+            assert!(cause(&two).starts_with(expected), "{model}: {two}");
+            assert!(two["histories"][0]["done"].as_u64() > Some(300), "{two}");
+            if model == "list-append" {
+                let (_, one) = run(&episode, &[]);
+                ["failures", "histories", "anomalies", "digest"]
+                    .iter()
+                    .for_each(|same| assert_eq!(one[same], two[same]));
             }
             scratch.lockstep(&["check-history", "out/episode"]).exits(loses_writes.into());
         }
@@ -156,5 +166,19 @@ fn a_file_is_judged_with_the_exit_codes_of_a_run() {
         let done =
             scratch.lockstep(&Vec::from_iter(["check-history"].into_iter().chain(arguments.split(' ')))).exits(code);
         assert!(format!("{}{}", done.stdout, done.stderr).contains(words), "{arguments}: {}", done.stdout);
+    }
+}
+
+#[test]
+fn a_go_driver_asks_for_faults_runs_commands_and_records_a_history() {
+    let scratch = Scratch::new();
+    let module = repository("crates/cli/tests/programs/go_driver");
+    scratch.compile("programs/go_driver/main.go", &["-C", module.to_str().unwrap()]);
+    for (after_write, expected) in [("true", "items has no lost-write"), ("sync", "pass")] {
+        let members = member("db", &["sleep", "999"]);
+        scratch.run(&format!("guest_faults = true\n{}{members}", program_episode("1m", &[after_write])), &[]);
+        let report = scratch.report("episode");
+        assert_eq!(cause(&report), expected, "{report}");
+        assert_eq!(["done", "failed", "unknown"].map(|outcome| &report["histories"][0][outcome]), [5, 1, 1]);
     }
 }

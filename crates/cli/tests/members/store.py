@@ -19,8 +19,14 @@ def apply(model: str, f: str, value: Any, key: str, is_lost: bool) -> object:
             if step[0] == "r":
                 step[2] = keys[step[1]]
             elif not is_lost:
-                keys[step[1]] = [*(keys[step[1]] or []), step[2]]
+                keys[step[1]] = step[2] if step[0] == "w" else [*(keys[step[1]] or []), step[2]]
         return value
+    if f == "poll":
+        return list(enumerate(keys[key] or []))[value : value + 20]
+    if f == "send":
+        offset = len(keys[key] or [])
+        keys[key] = keys[key] if is_lost else [*(keys[key] or []), value]
+        return offset
     if f == "read":
         return {"register": keys[key], "set": items, "bank": balances}[model]
     if f == "dequeue":

@@ -4,10 +4,11 @@ use crate::{
     Faults, Judgement, Level, Model, Settings, Verdict, availability,
     bank::Bank,
     judgement::Anomalies,
+    log::Logs,
     queue::Queue,
     register::Registers,
     set::Set,
-    transactions::Lists,
+    transactions::{Cells, Lists},
     value::{Atom, Atoms, IndexMap, IndexSet, Value, clipped},
 };
 use lockstep_record::history::HistoryReport;
@@ -268,6 +269,8 @@ fn checker_of(settings: Settings) -> Result<Box<dyn Checker>, String> {
     Ok(match model {
         Model::Register => Box::new(Registers::default()),
         Model::ListAppend => Box::new(Lists::new(level)),
+        Model::RwRegister => Box::new(Cells::new(level)),
+        Model::Log => Box::new(Logs::new(level)),
         Model::Set => Box::new(Set::new(level)),
         Model::Queue => Box::new(Queue::new(level)),
         Model::Bank => Box::new(Bank::new(settings.total)),

@@ -8,6 +8,7 @@ mod bank;
 mod history;
 mod judgement;
 pub mod kept;
+mod log;
 mod queue;
 mod reader;
 pub mod register;

@@ -9,8 +9,10 @@ use strum::{Display, EnumString, VariantNames};
 pub enum Model {
     Register,
     ListAppend,
+    RwRegister,
     Set,
     Queue,
+    Log,
     Bank,
 }
 
@@ -40,7 +42,7 @@ impl Model {
         use Level::*;
         match self {
             Self::Register => &[Linearizable],
-            Self::ListAppend => &[
+            Self::ListAppend | Self::RwRegister => &[
                 StrictSerializable,
                 StrongSessionSerializable,
                 Serializable,
@@ -52,7 +54,7 @@ impl Model {
                 ReadUncommitted,
             ],
             Self::Set => &[Linearizable, EventuallyConsistent],
-            Self::Queue => &[AtLeastOnce, ExactlyOnce, Linearizable],
+            Self::Queue | Self::Log => &[AtLeastOnce, ExactlyOnce, Linearizable],
             Self::Bank => &[SnapshotIsolation],
         }
     }

@@ -324,7 +324,7 @@ impl World {
         at_ns: u64,
         message: String,
         holds: bool,
-        details: Option<&str>,
+        details: Option<Value>,
     ) -> (bool, Option<StopReason>) {
         let report = Report {
             assert_type: AssertType::Always,
@@ -333,7 +333,7 @@ impl World {
             must_hit: true,
             condition: holds.into(),
             location: None,
-            details: details.and_then(|text| serde_json::value::to_raw_value(text).ok()),
+            details: details.and_then(|details| serde_json::value::to_raw_value(&details).ok()),
         };
         (self.judge(slot, at_ns, &report).1.is_some(), self.note(slot, at_ns, &report))
     }

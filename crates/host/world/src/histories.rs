@@ -5,9 +5,10 @@
 
 use super::{StopReason, World, assertions::clipped};
 use lockstep_history::{Faults, Judgement, Settings, Verdict, kept, register};
-use lockstep_record::Cause;
+use lockstep_record::{Cause, history::Role};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The most text that one member may record, and how many histories.
 const MAX_BYTES: usize = 512 << 20;
@@ -29,13 +30,15 @@ pub enum HistoryNews {
     },
     /// All that it had recorded at a request for a check has been sent.
     Sent,
+    /// The check that it asked for is over, and any failure has been told of.
+    Checked,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Histories {
     by_name: BTreeMap<String, History>,
     /// The checks of joined histories that are under way, in order.
-    checks: VecDeque<Check>,
+    checks: Vec<Check>,
     /// By member, how many bytes and histories it has recorded.
     used: BTreeMap<u16, [usize; 2]>,
     /// What this part has yet to ask for, with the slot of the member for which it does.
@@ -85,8 +88,9 @@ struct Heading {
 }
 
 impl Histories {
-    pub fn are_being_checked(&self) -> bool {
-        !self.checks.is_empty()
+    /// Whether a check that was asked for by then may still fail the episode.
+    pub fn are_being_checked(&self, until_ns: u64) -> bool {
+        self.checks.iter().any(|check| check.at_ns <= until_ns)
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -239,17 +243,23 @@ impl World {
             HistoryNews::WantsCheck => {
                 let awaited = history.members.clone();
                 awaited.iter().for_each(|member| self.send_recorded(*member, name, now_ns));
-                self.histories.checks.push_back(Check { name: name.to_owned(), member, at_ns, awaited });
+                self.histories.checks.push(Check { name: name.to_owned(), member, at_ns, awaited });
             }
             HistoryNews::Recorded { instance, text } if own_slot.is_none() => {
                 history.logs.entry(member).or_default().entry(instance.clone()).or_default().text.push_str(text);
             }
             HistoryNews::Recorded { .. } => {}
             HistoryNews::Sent => {
-                _ = self.histories.checks.iter_mut().any(|check| check.name == name && check.awaited.remove(&member));
-                while let Some(check) = self.histories.checks.pop_front_if(|check| check.awaited.is_empty()) {
-                    self.check_joined(check);
-                }
+                let mut checks = self.histories.checks.iter_mut().filter(|check| check.name == name);
+                let answered = checks.find_map(|check| check.awaited.remove(&member).then(|| check.clone()));
+                answered
+                    .filter(|check| check.awaited.is_empty())
+                    .into_iter()
+                    .for_each(|it| self.check_joined(it, now_ns));
+            }
+            HistoryNews::Checked => {
+                let place = self.histories.checks.iter().position(|check| check.name == name && check.member == member);
+                _ = place.map(|place| self.histories.checks.remove(place));
             }
         }
     }
@@ -268,7 +278,7 @@ impl World {
         news.into_iter().chain([HistoryNews::Sent]).for_each(|news| self.tell_of_history(slot, now_ns, name, news));
     }
 
-    fn check_joined(&mut self, Check { name, member, at_ns, .. }: Check) {
+    fn check_joined(&mut self, Check { name, member, at_ns, .. }: Check, now_ns: u64) {
         let (slot, faults) = (self.slot_of(member), self.state_of_faults(at_ns));
         self.members.iter_mut().for_each(|member| member.record.histories.retain(|report| report.name != name));
         let history = self.histories.by_name.entry(name.clone()).or_default();
@@ -284,6 +294,7 @@ impl World {
             self.report(slot, &judgement);
             self.conclude(slot, at_ns, &name, judgement, false);
         }
+        self.tell_of_history(slot, now_ns, &name, HistoryNews::Checked);
     }
 
     fn report(&mut self, slot: usize, Judgement { report, .. }: &Judgement) {
@@ -300,7 +311,9 @@ impl World {
         history.has_proof |= judgement.verdict == Verdict::Sound;
         history.doubt = judgement.doubt().filter(|_| !is_excused).map(|why| (at_ns, why));
         for anomaly in &judgement.anomalies {
-            let details = anomaly.explanation.first().filter(|_| !anomaly.key.is_empty()).map(String::as_str);
+            let impossible =
+                anomaly.operations.iter().find(|it| it.role == Role::Impossible && !anomaly.key.is_empty());
+            let details = impossible.map(|it| json!({ "impossible": it.text, "key": anomaly.key }));
             let (fails, request) = self.assert(slot, at_ns, anomaly.assertion(), false, details);
             self.histories.requests.extend(request.map(|request| (slot, request)));
             if fails {

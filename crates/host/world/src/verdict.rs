@@ -217,7 +217,13 @@ impl World {
         let is_stuck = open.is_none() && (episode.duration_ns.is_none() || self.awaits_restart());
         let is_over = if done_ns.is_some() { !self.awaits_trial() } else { is_stuck };
         let at_limit = now_ns >= episode.limit_ns;
-        let is_over = is_over && (at_limit || !self.histories.are_being_checked());
+        let settled_ns = failure.iter().map(|failure| failure.at_ns).chain(done_ns).min();
+        if !at_limit
+            && settled_ns.is_some_and(|settled_ns| self.histories.are_being_checked(settled_ns))
+            && cut_off.is_none()
+        {
+            return None;
+        }
         let decided = episode.has_verdict() && (is_over || failure.is_some());
         if let Some(failure) = failure.as_ref().filter(|_| decided || at_limit || cut_off.is_some()) {
             return Some(failure.clone().into());

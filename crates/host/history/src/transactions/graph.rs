@@ -45,8 +45,21 @@ impl Dependencies {
         Self(graph)
     }
 
-    pub fn add_hub(&mut self) -> u32 {
+    fn add_hub(&mut self) -> u32 {
         self.0.add_node(None).index() as u32
+    }
+
+    pub fn add_hub_to(&mut self, transactions: &[Id]) -> u32 {
+        let hub = self.add_hub();
+        transactions.iter().for_each(|id| self.add(hub, *id, Edge::Onward));
+        hub
+    }
+
+    /// For a reader that is itself among the writers whom it missed, so that their hub would lead back to it.
+    /// Two such readers make a cycle already, so only the first gets all its edges.
+    pub fn add_misses_of_updater(&mut self, reader: Id, first: Id, writers: &[Id]) {
+        let missed = if reader == first { writers } else { &[first] };
+        missed.iter().for_each(|writer| self.add(reader, *writer, Edge::ReadWrite));
     }
 
     pub fn add(&mut self, from: u32, to: u32, edge: Edge) {

@@ -5,10 +5,11 @@
 use super::{
     Rules, cycles,
     graph::{Dependencies, Edge},
+    steps_of_line,
 };
 use crate::{
     Level, Verdict,
-    history::{Checker, Id, Line, Operations, Outcome, expected},
+    history::{Checker, Id, Line, Operations, Outcome},
     judgement::Anomalies,
     value::{Atom, Atoms, IndexMap, Value},
 };
@@ -83,7 +84,7 @@ impl Checker for Lists {
             self.steps.copy_within(done.start as usize.., called.start as usize);
             self.steps.truncate(done.start as usize);
         } else {
-            return Err("a transaction ends with other steps than it was invoked with".to_owned());
+            return Err(super::OTHER_STEPS.to_owned());
         }
         Ok(())
     }
@@ -135,16 +136,14 @@ impl Lists {
     /// Its reads have results if it is `done`.
     fn add_steps(&mut self, line: &Line, done: Option<Id>, atoms: &mut Atoms) -> Result<Range<u32>, String> {
         let start = self.steps.len() as u32;
-        for step in Line::list(line.value)? {
-            let wrong = || expected(r#"["append", KEY, ELEMENT] or ["r", KEY, LIST]"#, step);
-            let (function, key, value) = step.items().and_then(Itertools::collect_tuple).ok_or_else(wrong)?;
+        for step in steps_of_line(line, "append")? {
+            let (is_append, key, value) = step?;
             let entry = self.keys.entry(atoms.of(key));
             let key = (entry.index() as u32, entry.or_default()).0;
-            let action = match (function.text(), done) {
-                (Some("append"), _) => Action::Append { element: atoms.of(value), place: NONE },
-                (Some("r"), Some(id)) => self.read(id, key, value, atoms)?,
-                (Some("r"), None) => Action::Unread,
-                _ => return Err(wrong()),
+            let action = match done {
+                _ if is_append => Action::Append { element: atoms.of(value), place: NONE },
+                Some(id) => self.read(id, key, value, atoms)?,
+                None => Action::Unread,
             };
             self.steps.push(Step { key, action });
         }
@@ -272,10 +271,9 @@ impl Lists {
         for Key { writers, late, hub, .. } in self.keys.values_mut() {
             let committed = writers.iter().copied().filter(|writer| is_committed.get(*writer as usize) == Some(&true));
             committed.clone().tuple_windows().for_each(|(one, next)| graph.add(one, next, Edge::WriteWrite));
-            *hub = (!late.is_empty()).then(|| graph.add_hub());
+            *hub = (!late.is_empty()).then(|| graph.add_hub_to(late));
             for &id in &*late {
                 committed.clone().next_back().into_iter().for_each(|last| graph.add(last, id, Edge::WriteWrite));
-                hub.iter().for_each(|hub| graph.add(*hub, id, Edge::Onward));
             }
         }
     }
@@ -365,9 +363,7 @@ impl Inference<'_> {
             (Some(next), _) => self.graph.add(id, next, Edge::ReadWrite),
             _ if (seen as usize) < writers.len() => {}
             (None, Some(hub)) if late.binary_search(&id).is_err() => self.graph.add(id, *hub, Edge::ReadWrite),
-            // The hub would lead back to it. Only one such transaction is sound, so only the first gets all its edges.
-            _ if rival == Some(id) => late.iter().for_each(|other| self.graph.add(id, *other, Edge::ReadWrite)),
-            _ => rival.into_iter().for_each(|rival| self.graph.add(id, rival, Edge::ReadWrite)),
+            _ => rival.into_iter().for_each(|rival| self.graph.add_misses_of_updater(id, rival, late)),
         }
     }
 }

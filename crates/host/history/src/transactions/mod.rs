@@ -1,16 +1,39 @@
 //! Transactions, by Adya's graphs of dependencies ("Weak Consistency", 1999), which are inferred from what clients saw as in
 //! Kingsbury and Alvaro's "Elle" (2020). Snapshot isolation goes by Cerone and Gotsman's "Analysing Snapshot Isolation" (2016).
 
+mod cells;
 mod cycles;
 mod graph;
 mod lists;
 mod words;
 
+pub use cells::Cells;
 pub use lists::Lists;
 
-use crate::Level;
+use crate::{
+    Level,
+    history::{Line, expected},
+    value::Value,
+};
 use cycles::Shape;
 use graph::Edge;
+use itertools::Itertools;
+
+const OTHER_STEPS: &str = "a transaction ends with other steps than it was invoked with";
+
+/// Whether a step writes, its key and its value.
+type Step<'a> = (bool, Value<'a>, Value<'a>);
+
+/// Those that write have this word, and the others `r`.
+fn steps_of_line<'a>(line: &Line<'a>, write: &str) -> Result<impl Iterator<Item = Result<Step<'a>, String>>, String> {
+    let step = move |step: Value<'a>| match step.items().and_then(Itertools::collect_tuple) {
+        Some((word, key, value)) if [Some(write), Some("r")].contains(&word.text()) => {
+            Ok((word.text() == Some(write), key, value))
+        }
+        _ => Err(expected(&format!(r#"["{write}", KEY, VALUE] or ["r", KEY, VALUE]"#), step)),
+    };
+    Ok(Line::list(line.value)?.map(step))
+}
 
 /// What a level forbids.
 #[derive(Clone, Copy)]

@@ -13,6 +13,35 @@ use itertools::{Itertools, iproduct};
 
 const MAX_STEPS: usize = 12;
 
+pub fn listed(steps: impl ExactSizeIterator<Item = String>) -> String {
+    let more = (steps.len() > MAX_STEPS).then(|| "…".to_owned());
+    steps.take(MAX_STEPS).chain(more).join("; ")
+}
+
+/// `reason` takes two transactions, their names, and the edge between them that comes of a key.
+pub fn explain(
+    Cycle(steps): &Cycle,
+    words: impl Fn(Id) -> (Id, String),
+    reason: impl Fn([Id; 2], [&str; 2], Edge) -> Option<String>,
+) -> Example {
+    let sentence = |(nth, &(id, edge)): (usize, &(Id, Edge))| {
+        let next = (nth + 1) % steps.len();
+        let [one, other] = [nth, next].map(|nth| format!("T{}", nth + 1));
+        let why = match edge {
+            Edge::Process => "one client did them in that order".to_owned(),
+            Edge::Realtime | Edge::Onward => format!("{one} ended before {other} began"),
+            _ => reason([id, steps[next].0], [&one, &other], edge).unwrap_or_else(|| "it depends on it".to_owned()),
+        };
+        format!("{}{one} comes before {other}, since {why}.", if next == 0 { "But " } else { "" })
+    };
+    Example {
+        operations: steps.iter().map(|(id, _)| words(*id)).collect(),
+        explanation: steps.iter().enumerate().map(sentence).collect(),
+        edges: steps.iter().map(|(_, edge)| edge.label()).collect(),
+        ..Example::default()
+    }
+}
+
 impl Lists {
     pub(super) fn key_name(&self, key: u32, operations: &Operations) -> String {
         let (atom, _) = self.keys.get_index(key as usize).expect("it was listed");
@@ -36,38 +65,19 @@ impl Lists {
                 _ => format!("read {key} as {}", self.seen(step, operations)),
             }
         };
-        let steps = self.steps_of(id);
-        let more = (steps.len() > MAX_STEPS).then(|| "…".to_owned());
-        (id, steps.iter().take(MAX_STEPS).map(words).chain(more).join("; "))
+        (id, listed(self.steps_of(id).iter().map(words)))
     }
 
     pub(super) fn example(&self, ids: &[Id], sentence: String, operations: &Operations) -> Example {
         Example::new(ids.iter().map(|id| self.words(*id, operations)), sentence)
     }
 
-    pub(super) fn explain(&self, Cycle(steps): &Cycle, operations: &Operations) -> Example {
-        let sentence = |(nth, &(id, edge)): (usize, &(Id, Edge))| {
-            let next = (nth + 1) % steps.len();
-            let [one, other] = [nth, next].map(|nth| format!("T{}", nth + 1));
-            let why = self.reason([id, steps[next].0], [&one, &other], edge, operations);
-            let but = if next == 0 { "But " } else { "" };
-            format!("{but}{one} comes before {other}, since {}.", why.unwrap_or_else(|| "it depends on it".to_owned()))
-        };
-        Example {
-            operations: steps.iter().map(|(id, _)| self.words(*id, operations)).collect(),
-            explanation: steps.iter().enumerate().map(sentence).collect(),
-            edges: steps.iter().map(|(_, edge)| edge.label()).collect(),
-            ..Example::default()
-        }
+    pub(super) fn explain(&self, cycle: &Cycle, operations: &Operations) -> Example {
+        explain(cycle, |id| self.words(id, operations), |ids, names, edge| self.reason(ids, names, edge, operations))
     }
 
     fn reason(&self, ids: [Id; 2], [one, other]: [&str; 2], edge: Edge, operations: &Operations) -> Option<String> {
         use Action::*;
-        match edge {
-            Edge::Process => return Some("one client did them in that order".to_owned()),
-            Edge::Realtime | Edge::Onward => return Some(format!("{one} ended before {other} began")),
-            _ => {}
-        }
         let show = |element| operations.atoms.show(element);
         let pairs = iproduct!(self.steps_of(ids[0]), self.steps_of(ids[1]));
         pairs.filter(|(first, second)| first.key == second.key).find_map(|(first, second)| {

@@ -1,4 +1,4 @@
-//! Sets, queues, banks and registers, and recovery.
+//! The models beside list-append, and recovery.
 
 use crate::{cause, judge, serial};
 use itertools::Itertools;
@@ -35,6 +35,42 @@ fn each_planted_anomaly_is_named_and_its_twin_passes() {
         (Queue, AtLeastOnce, "enqueue 1; drain [1 2]", "unexpected-value"),
         (Queue, AtLeastOnce, "drain []; enqueue 1", "no `drain`"),
         (Queue, AtLeastOnce, "enqueue 1; enqueue 1; drain [1]", "enqueued twice"),
+        (
+            Log,
+            Linearizable,
+            "send a>[0 a]; send b?; send c>[3 c]; poll 0>[[0 a] [1 b]]; poll 2>[[3 c]]; poll 4>[]",
+            "pass",
+        ),
+        (Log, AtLeastOnce, "send a>[0 a]; send b>[1 b]; poll 0>[[1 b]]", "lost-message"),
+        (Log, AtLeastOnce, "send a>[0 a]; send b>[1 b]; poll 0>[[0 a]]; poll 1>[]", "lost-message"),
+        (Log, AtLeastOnce, "send a>[0 a]; poll 0>[]; poll 0>[[0 a]]", "pass"),
+        (Log, AtLeastOnce, "send a>[0 a]; send b>[1 b]; poll 0>[[0 a]]", "no `poll`"),
+        (Log, AtLeastOnce, "send a>[0 a]; send b>[0 b]; poll 0>[[0 b]]", "incompatible-order"),
+        (Log, AtLeastOnce, "send a>[1 a]; poll 0>[[0 a] [1 a]]", "pass"),
+        (Log, ExactlyOnce, "send a>[1 a]; poll 0>[[0 a] [1 a]]", "duplicate"),
+        (Log, ExactlyOnce, "send a>[1 a]; send b>[0 b]; poll 0>[[0 b] [1 a]]", "pass"),
+        (Log, Linearizable, "send a>[1 a]; send b>[0 b]; poll 0>[[0 b] [1 a]]", "reordering"),
+        (Log, AtLeastOnce, "send a>[0 a]; send b>[1 b]; poll 0>[[1 b] [0 a]]", "reordering"),
+        (Log, AtLeastOnce, "send a>[0 a]; send b!; poll 0>[[0 a] [1 b]]", "aborted-read"),
+        (Log, AtLeastOnce, "send a>[0 a]; poll 0>[[0 a] [1 b]]", "unexpected-value"),
+        (RwRegister, StrictSerializable, "txn [[:w x 1]]; txn [[:w x 2]]?; txn [[:r x 1]]; txn [[:r x 2]]", "pass"),
+        (RwRegister, StrictSerializable, "txn [[:w x 1]]; txn [[:w x 2]]; txn [[:r x 1]]", "G-single-process"),
+        (RwRegister, Serializable, "txn [[:w x 1]]; txn [[:w x 2]]; txn [[:r x 1]]", "pass"),
+        (
+            RwRegister,
+            StrictSerializable,
+            "txn [[:w x 1]]?; txn [[:w x 2]]?; txn [[:r x 1]]; txn [[:r x 2]]; txn [[:r x 1]]",
+            "incompatible-order",
+        ),
+        (RwRegister, ReadCommitted, "txn [[:w x 1]]!; txn [[:r x 1]]", "G1a"),
+        (RwRegister, ReadCommitted, "txn [[:w x 1] [:w x 2]]; txn [[:r x 1]]", "G1b"),
+        (
+            RwRegister,
+            SnapshotIsolation,
+            "txn [[:w x 1]]; txn [[:r x 1] [:w x 2]]; txn [[:r x 1] [:w x 3]]",
+            "lost-update",
+        ),
+        (RwRegister, Serializable, "txn [[:r x nil] [:w y 1]]; txn [[:r y nil] [:w x 1]]", "G2-item"),
         (Bank, SnapshotIsolation, "read {0 5 1 5}; transfer {}; read {0 4 1 6}", "pass"),
         (Bank, SnapshotIsolation, "read {0 5 1 5}; transfer {}; read {0 4 1 5}", "wrong-total"),
         (Bank, SnapshotIsolation, "read {0 5 1 5}; transfer {}; read {0 -1 1 11}", "negative-balance"),

@@ -19,15 +19,17 @@ fn cause(judgement: &Judgement) -> String {
 }
 
 /// Operations that follow each other, such as `add 1; read [1]`. One that ends in `!` failed, and in `?` is unknown.
+/// A result that differs from the call's value follows a `>`.
 fn serial(operations: &str) -> String {
     let lines = |(nth, operation): (usize, &str)| {
         let kind =
             [('!', "fail"), ('?', "info")].into_iter().find(|it| operation.ends_with(it.0)).map_or("ok", |it| it.1);
         let (function, value) = operation.trim_end_matches(['!', '?']).split_once(' ').expect("it has a value");
-        let line = |kind, seconds| {
+        let (called, ended) = value.split_once('>').unwrap_or((value, value));
+        let line = |kind, value, seconds| {
             format!("{{:type :{kind} :process 0 :f :{function} :value {value} :time {seconds}000000000}}\n")
         };
-        line("invoke", 2 * nth) + &line(kind, 2 * nth + 1)
+        line("invoke", called, 2 * nth) + &line(kind, ended, 2 * nth + 1)
     };
     operations.split("; ").enumerate().map(lines).collect()
 }

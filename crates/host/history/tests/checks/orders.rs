@@ -130,9 +130,14 @@ fn draw(luck: &mut StdRng, ends_with_read: bool) -> Vec<Transaction> {
     all
 }
 
-fn text_of(all: &[Transaction]) -> String {
+/// A register holds the last element of its list.
+fn text_of(all: &[Transaction], model: Model) -> String {
     let line = |it: &Transaction, kind: &str| {
         let step = |step: &Step| match step {
+            Step::Append(key, element) if model == Model::RwRegister => json!(["w", key, element]),
+            Step::Read(key, seen) if model == Model::RwRegister => {
+                json!(["r", key, seen.last().filter(|_| kind == "ok")])
+            }
             Step::Append(key, element) => json!(["append", key, element]),
             Step::Read(key, seen) => json!(["r", key, (kind == "ok").then_some(seen)]),
         };
@@ -149,7 +154,7 @@ fn list_append_agrees_with_a_search_of_all_orders_at_every_level() {
     for seed in 0..20_000 {
         let ends_with_read = seed % 2 == 0;
         let all = draw(&mut StdRng::seed_from_u64(seed), ends_with_read);
-        let text = text_of(&all);
+        let text = text_of(&all, Model::ListAppend);
         for (level, counts) in &mut counts {
             let (judged, exists) = (
                 judge(&text, Model::ListAppend, *level),
@@ -166,4 +171,23 @@ fn list_append_agrees_with_a_search_of_all_orders_at_every_level() {
         }
     }
     assert!(counts.iter().all(|(_, counts)| counts.iter().all(|count| *count > 2000)), "{counts:?}");
+}
+
+#[test]
+fn rw_register_finds_no_anomaly_where_an_order_exists_and_most_of_the_others() {
+    let (mut broken, mut found) = (0, 0);
+    for seed in 0..10_000 {
+        let all = draw(&mut StdRng::seed_from_u64(seed), true);
+        let text = text_of(&all, Model::RwRegister);
+        for level in Model::RwRegister.levels().iter().filter(|level| **level != ReadUncommitted) {
+            let judged = judge(&text, Model::RwRegister, *level);
+            let exists = has_order(*level, &all, &mut vec![], &mut vec![State::default()]);
+            assert!(!exists || judged.anomalies.is_empty(), "{level} {seed} {:?}\n{text}", judged.anomalies);
+            let sentences = judged.anomalies.iter().flat_map(|anomaly| &anomaly.explanation);
+            sentences.for_each(|sentence| assert!(!sentence.contains("depends on it"), "{sentence}\n{text}"));
+            (broken, found) = (broken + u32::from(!exists), found + u32::from(!judged.anomalies.is_empty()));
+        }
+    }
+    assert!(2 * found > broken, "{found} of {broken}");
+    println!("{found} of {broken}");
 }

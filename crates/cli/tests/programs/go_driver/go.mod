@@ -1,0 +1,7 @@
+module driver
+
+go 1.22
+
+require lockstep/guest v0.0.0
+
+replace lockstep/guest => ../../../../../go

@@ -1,0 +1,3 @@
+module lockstep/guest
+
+go 1.22
