@@ -80,7 +80,7 @@ fn the_driver_library_finds_the_writes_that_a_power_loss_took() {
         let episode = format!("guest_faults = true\n{driver}{}", member("redis", &redis));
         let printed = scratch.run(&episode, &[]).exits(code).stdout;
         assert_eq!(assertion(&scratch.report("episode"), "redis is linearizable").unwrap()["broken"], code == 1);
-        assert_eq!(printed.contains(r#""action":{"read":null}"#), code == 1, "{printed}");
+        assert_eq!(printed.contains(r#"{"impossible":"read null","key":"a"}"#), code == 1, "{printed}");
     }
 }
 
