@@ -95,3 +95,35 @@ def test_a_search_draws_its_coverage_and_a_relaunched_member_as_on(tmp_path: Pat
         expect(page.locator("#shares")).to_contain_text("failed")
         off_ns = page.evaluate("outages(pictures[0].record, 0).reduce((sum, [, from, to]) => sum + to - from, 0)")
         assert 0 < off_ns < 4e9
+
+
+HISTORY = """
+[[member]]
+name = "driver"
+command = ["python3", "-c", '''
+import sys, time
+from lockstep_guest import History
+history = History(sys.argv[1], model="list-append")
+for steps in [["append", "x", 1]], [["r", "x", [1]]], [["r", "x", []]]:
+    history.perform("txn", steps, lambda: time.sleep(1) or steps, node=sys.argv[1])
+''', "MARKUP"]
+env = { PYTHONPATH = "/run/lockstep" }
+verdict = true
+"""
+
+
+class TestHistory:
+    @pytest.fixture
+    def results(self, tmp_path: Path) -> Path:
+        (tmp_path / "history.toml").write_text(HISTORY.replace("MARKUP", MARKUP))
+        assert subprocess.run(["lockstep", "run", "history.toml"], cwd=tmp_path).returncode == 1
+        return tmp_path
+
+    def test_its_cycle_and_its_rate_are_drawn(self, page: Page) -> None:
+        expect(page.locator("figcaption")).to_have_text(f"{MARKUP}: G-single-process")
+        expect(page.locator("figure div")).to_contain_text(["T1 ─rw→ T2: read key x as []", "T2 ─"])
+        assert page.evaluate("panels[0].historyLanes.map((lane) => lane.name)") == ["rate", "latency", "anomaly"]
+        assert "1s in the median" in page.evaluate(
+            "panels[0].describe(panels[0].record.members[0].histories[0].periods.at(-1).start_ns, 3)"
+        )
+        assert page.locator("main img, main b").count() == 0

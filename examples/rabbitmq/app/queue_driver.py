@@ -24,4 +24,4 @@ def perform(channel: Any, operation: Operation) -> object:
     return delivery and (channel.basic_ack(delivery.delivery_tag) or int(body))
 
 
-History(model="queue", recovers_within=30).run(perform, ["rabbit"], connect=connect, seconds=70, clients=3, rate=10)
+History(model="queue", recovers_within=30).run(perform, ["rabbit"], connect=connect, seconds=70, clients=12, rate=20)
