@@ -40,3 +40,29 @@ Suites write `kind create cluster || true`. So a refusal that changes what is te
 A proxy variable would also catch requests for the API server and for Services, and not every client heeds one. So the names go in `/etc/hosts`, and the test trusts an authority that is made inside.
 `REQUESTS_CA_BUNDLE` was left unset, since `requests` lets it override a session's own authority, and so the cluster's. The authority is added to `certifi`'s file.
 Another path on a served host gives 403 and not 404, which a suite might take for a fact about the world.
+
+## Trials
+
+Each project ran its own Makefile, with one added file. Times are from one run each, with a debug build on four cores of a busy machine. The first three were written for this, by a model.
+
+| project | lines added | what it did | wall time |
+|---|---|---|---|
+| shell | 8 | a kind file on standard input, its own `KUBECONFIG`, `docker save` piped to `kind load`, wget, a mapped port, `export logs` in a trap | 26 s, with the boot |
+| Go | 8 | `make e2e` around `go test`, and `http.Get` | 61 s, with the boot and a first compilation |
+| pytest in `.venv` | 9 | a fixture that deletes, builds, creates and loads; the Kubernetes client; `requests` | 14 s, from a kept boot |
+| kubebuilder's `testdata/project-v4` | 9 | `make test-e2e`, with its Makefile, `config`, Ginkgo suite file and `test/utils` as they are | 105 s, with the boot and a first compilation |
+
+The pytest project first failed in `requests`: only environments on `PATH` got the authority, and its Makefile names `.venv/bin/pytest`.
+
+**What was stood in for.**
+
+| the real thing | here |
+|---|---|
+| Docker's engine | `crates/cli/tests/kind_suites/machine/docker`, a script around umoci and skopeo. So `images`, `inspect`, `tag`, `rmi` and `save` have never met Docker |
+| github.com and other sites | a proxy on loopback that answers for them |
+| kubebuilder's operator and Dockerfile | BusyBox's httpd, since no Go modules could be had. Its Go sources were removed, and so were the specs after the first |
+| cert-manager | two CRDs, and a pod that makes the webhook's Secret |
+| controller-gen, and the real kind in `bin` | scripts that do nothing |
+| Ginkgo and Gomega from a module proxy | Debian 13's, in `vendor` |
+
+kustomize was conda-forge's. kind itself was only read.

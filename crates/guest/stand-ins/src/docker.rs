@@ -60,7 +60,7 @@ pub struct BuildCall {
     target: Option<String>,
     #[arg(long)]
     build_arg: Vec<String>,
-    #[arg(long, value_parser = [PLATFORM])]
+    #[arg(long, value_parser = [PLATFORM, ""])]
     platform: Option<String>,
     #[arg(long, short, value_parser = ["type=docker"])]
     output: Option<String>,
@@ -80,7 +80,7 @@ impl Call {
             ["buildx" | "builder", "build", ..] | ["image", "build" | "inspect" | "pull" | "save" | "tag", ..] => {
                 &words[1..]
             }
-            ["--version" | "-v"] => return Ok(Self::Version),
+            ["--version" | "-v"] | ["buildx", "version"] => return Ok(Self::Version),
             all if all.iter().any(|word| word.contains("io.x-k8s.kind.cluster")) => {
                 let help =
                     "name that program in `kind_paths` of [kubernetes], or have the suite run the `kind` on PATH";

@@ -96,7 +96,7 @@ fn build(line: &str, digest_now: Option<&str>) -> Result<(), Refusal> {
 #[test]
 fn a_build_succeeds_only_if_the_same_one_ran_outside() {
     let same = [
-        "build -t app:dev --build-arg V=1 .",
+        "build -t app:dev --build-arg V=1 --platform= .",
         "buildx build --load --rm --platform=linux/amd64 --tag docker.io/app:dev --build-arg=V -f ./Dockerfile /p/",
         "image build . --progress plain --provenance=false --label a=b -t app:dev --build-arg V=1 --build-arg COMMIT=",
     ];

@@ -59,6 +59,7 @@ fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
     let mut scratch = with_project();
     scratch.shell("DOCKER_STORE=store machine/docker build -t shop:dev project/app");
     scratch.write("project/app/greeting", "newer than Docker's image\n");
+    scratch.write("project/env/lib/python3/site-packages/certifi/cacert.pem", "");
     // The nodes' image cannot be built through the proxy.
     scratch.write("bare.toml", "[kubernetes]").lockstep(&["check", "bare.toml", "--images", "project/app"]).exits(0);
     let _web = serve_web(&mut scratch);

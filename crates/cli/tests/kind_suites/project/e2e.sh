@@ -9,6 +9,7 @@ kind version | grep -E '^kind v0\.[0-9]+\.[0-9]'
 refused 'already exist' kind create cluster
 refused 'named "shop"' kind get kubeconfig --name other
 refused 'no image "lost:dev"' kind load docker-image lost:dev
+refused help docker build --help
 refused 'docker run --rm shop:dev' docker run --rm shop:dev
 
 kind get kubeconfig --internal > printed
@@ -34,6 +35,7 @@ grep -F "$(cat app/greeting)" logs/shop-control-plane/pods/default_greeter_*/gre
 kubectl apply -f https://files.example/v1/seed.yaml
 curl -fsS https://files.example/v1/seed.yaml | grep seed
 /usr/bin/python3 -c 'import urllib.request; urllib.request.urlopen("https://files.example/v1/seed.yaml")'
+curl -fsS --cacert env/lib/python3/site-packages/certifi/cacert.pem https://files.example/v1/seed.yaml
 refused 403 curl -fsS https://files.example/v2/seed.yaml
 helm repo add all http://charts.example:8080
 helm install tiny all/tiny

@@ -1,7 +1,7 @@
 //! `docker`, as one that has the episode's images and can run nothing.
 
 use super::{
-    Episode,
+    Episode, asks_for_help,
     images::{self, Image},
     misleading,
 };
@@ -20,7 +20,7 @@ use std::{
 };
 
 pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
-    let is_vital = words.iter().take(2).any(|word| word == "build");
+    let is_vital = words.iter().take(2).any(|word| word == "build") && !asks_for_help(words);
     match Call::parse(words).map_err(|it| if is_vital { misleading(it) } else { it.into() })? {
         Call::Version => println!("Docker stand-in of Lockstep: it has the episode's images, and runs no containers"),
         Call::Build(call) => {

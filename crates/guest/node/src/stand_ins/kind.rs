@@ -1,6 +1,6 @@
 //! `kind`, for the episode's cluster. As kind does, it prints answers on its standard output, and news on its standard error.
 
-use super::{Episode, USED, images, misleading};
+use super::{Episode, USED, asks_for_help, images, misleading};
 use crate::{
     api,
     programs::{self, ask, command},
@@ -30,7 +30,7 @@ struct Kind<'a> {
 }
 
 pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
-    let is_vital = words.iter().any(|word| word == "create" || word == "load");
+    let is_vital = words.iter().any(|word| word == "create" || word == "load") && !asks_for_help(words);
     let mut call = Call::parse(words).map_err(|it| if is_vital { misleading(it) } else { it.into() })?;
     call.name = call.name.or(env::var("KIND_CLUSTER_NAME").ok()).filter(|name| !name.is_empty());
     Kind { episode, call }.run().await

@@ -88,6 +88,11 @@ pub async fn run(name: &str, words: &[String]) -> Result<i32> {
     Ok(1)
 }
 
+/// Scripts do so to learn which flags there are.
+fn asks_for_help(words: &[String]) -> bool {
+    words.iter().any(|word| word == "--help" || word == "-h")
+}
+
 /// A suite that ignored this failure would test another cluster or image than it means to, so it fails the episode.
 #[derive(Debug)]
 struct Misleading(anyhow::Error);

@@ -11,6 +11,7 @@ use lockstep_node_plan::{TRUSTED_PATH, url_path};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    env,
     fs::{self, OpenOptions},
     io::{self, Write},
     net::{Ipv4Addr, SocketAddr},
@@ -26,6 +27,7 @@ use tokio_rustls::{
     rustls::{ServerConfig, crypto::ring, pki_types::PrivatePkcs8KeyDer},
     server::TlsStream,
 };
+use walkdir::{DirEntry, WalkDir};
 
 /// All names lead here, which leaves the ports of 127.0.0.1 to the suite.
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 80, 0, 1);
@@ -85,9 +87,12 @@ fn append(path: impl AsRef<Path>, text: &str) -> io::Result<()> {
     write!(OpenOptions::new().create(true).append(true).open(path)?, "\n{text}")
 }
 
-/// Python's `requests` trusts only the bundle of `certifi`, which each environment has beside its programs.
+/// Python's `requests` trusts only the bundle of `certifi`, which each environment has. That may be on `PATH`, or in the project.
 fn bundles_of_python() -> BTreeSet<PathBuf> {
-    let libraries = super::folders_of_path().flat_map(|folder| fs::read_dir(folder.join("../lib"))).flatten().flatten();
+    let project = env::current_dir().ok().filter(|folder| folder.parent().is_some());
+    let in_project = project.into_iter().flat_map(|folder| WalkDir::new(folder).max_depth(3)).flatten();
+    let prefixes = super::folders_of_path().map(|folder| folder.join("..")).chain(in_project.map(DirEntry::into_path));
+    let libraries = prefixes.flat_map(|prefix| fs::read_dir(prefix.join("lib"))).flatten().flatten();
     libraries.flat_map(|it| it.path().join("site-packages/certifi/cacert.pem").canonicalize()).collect()
 }
 
