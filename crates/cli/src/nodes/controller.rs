@@ -24,6 +24,7 @@ use std::{
 const BACKLOG: i32 = 4096;
 /// Where earlier releases kept the records of a farm with one controller.
 pub const STORE_FILE: &str = "store.redb";
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
 const MOUNT_LOOK_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -148,8 +149,13 @@ impl Controller {
             lasting,
             page,
         };
-        let node = async { Ok(lockstep_controller::serve(listener, config).await?) };
-        super::serve_and_tidy(threads(), node, objects.abort_writes())
+        let stop = tokio::sync::Notify::new();
+        let node = async { Ok(lockstep_controller::serve_until(listener, config, stop.notified()).await?) };
+        let hand_over = async {
+            stop.notify_one();
+            tokio::time::sleep(HANDOVER_PATIENCE).await;
+        };
+        super::run_node(threads(), node, hand_over, objects.abort_writes())
     }
 }
 

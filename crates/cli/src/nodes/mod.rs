@@ -70,7 +70,7 @@ pub fn allow_many_descriptors() -> std::io::Result<()> {
 
 /// Runs a node until it fails or is told to stop.
 fn serve(runtime: tokio::runtime::Builder, node: impl Future<Output = Result<()>>) -> Result<Exit> {
-    serve_and_tidy(runtime, node, async {})
+    run_node(runtime, node, async {}, async {})
 }
 
 /// After SIGTERM it goes on until `leave` returns, or another signal comes.
@@ -80,14 +80,6 @@ fn serve_with_notice(
     node: impl Future<Output = Result<()>>,
 ) -> Result<Exit> {
     run_node(runtime, node, leave, async {})
-}
-
-fn serve_and_tidy(
-    runtime: tokio::runtime::Builder,
-    node: impl Future<Output = Result<()>>,
-    tidy: impl Future<Output = ()>,
-) -> Result<Exit> {
-    run_node(runtime, node, async {}, tidy)
 }
 
 fn run_node(

@@ -262,6 +262,7 @@ impl<'a> Election<'a> {
     async fn take_term(&self, appender: Appender, writer: Writer) -> Result<()> {
         let (controller, identity) = (self.controller, &self.lasting.identity);
         controller.role.send_replace(Role::Waiting);
+        *controller.term.lock() = Some(appender.clone());
         scopeguard::defer!(identity.remember(&appender.state()));
         let watch = async {
             loop {
@@ -285,6 +286,7 @@ impl<'a> Election<'a> {
         };
         let Err(error) = tokio::select! { ended = writer.run_witnessed(note) => ended, ended = watch => ended, ended = serve => ended };
         controller.role.send_replace(Role::Waiting);
+        *controller.term.lock() = None;
         let error = identity.check(&appender.state()).err().unwrap_or(error);
         tracing::warn!(%error, "no longer leading");
         match error.kind {

@@ -102,6 +102,8 @@ struct Controller {
     /// The agents that have lately asked it anything, at times that count from then.
     petitioners: parking_lot::Mutex<Petitioners<String>>,
     halted: parking_lot::Mutex<Option<Arc<lockstep_state::State>>>,
+    /// The one that it leads.
+    term: parking_lot::Mutex<Option<lockstep_state::Appender>>,
 }
 
 impl Controller {
@@ -109,18 +111,28 @@ impl Controller {
         let credentials = Credentials::from_token(&config.token);
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
         let metrics = Metrics::new(config.objects.carried.clone());
-        let (since, (petitioners, halted)) = (Instant::now(), <_>::default());
-        Ok(Arc::new(Self { config, credentials, role, metrics, peers, since, petitioners, halted }))
+        let (since, (petitioners, halted, term)) = (Instant::now(), <_>::default());
+        Ok(Arc::new(Self { config, credentials, role, metrics, peers, since, petitioners, halted, term }))
     }
 }
 
 /// Serves the API until the future is dropped. A listener that is not on loopback speaks only TLS.
 pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
+    serve_until(listener, config, std::future::pending()).await
+}
+
+/// The same until `stop` comes. A leader then resigns, so that another takes over at once.
+pub async fn serve_until(listener: TcpListener, config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let controller = Controller::new(config)?;
     tokio::select! {
-        result = http::serve(listener, controller.clone()) => result,
-        Err(error) = take_terms(&controller) => Err(error),
+        result = http::serve(listener, controller.clone()) => return result,
+        Err(error) = take_terms(&controller) => return Err(error),
+        () = stop => {}
     }
+    controller.role.send_replace(Role::Waiting);
+    let Some(term) = controller.term.lock().take() else { return Ok(()) };
+    term.resign().await.unwrap_or_else(|error| tracing::warn!(%error, "cannot hand over"));
+    Ok(())
 }
 
 /// It returns only if the controller cannot go on.

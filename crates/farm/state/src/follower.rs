@@ -157,7 +157,7 @@ impl Follower {
         let (state, (_, since)) = (self.state.as_ref()?, self.silence?);
         let (leader, is_stopped) =
             (state.leader.as_ref()?, self.listing.stops(state.farm, state.claim()?..=state.entry));
-        let may_live = leader.lock != candidate.lock && since.elapsed() < LEASE;
+        let may_live = !state.is_vacant && leader.lock != candidate.lock && since.elapsed() < LEASE;
         (may_live || is_stopped && since.elapsed() < PRECEDENCE).then_some(leader)
     }
 
@@ -186,6 +186,8 @@ impl Follower {
         let wait = match &state.leader {
             None => Duration::ZERO,
             Some(last) if last.lock == candidate.lock && state.earlier_leases_are_over => Duration::ZERO,
+            // A restore must also outwait the deletions that the last leader began.
+            Some(_) if state.is_vacant && !candidate.url.is_empty() => Duration::ZERO,
             Some(last) if last.renews => LEASE.saturating_sub(since.elapsed()),
             Some(_) => LEASE,
         };
@@ -198,6 +200,7 @@ impl Follower {
             earlier_leases_are_over: wait.is_zero(),
             writes,
             date_us: self.bucket.date().as_micros() as u64,
+            resigns: false,
         };
         let log = writer::Log::new(self.bucket.clone(), state, renews, serves);
         match log.append(claim, None).await {

@@ -45,6 +45,9 @@ pub(crate) struct Entry {
     pub writes: Vec<Write>,
     #[serde(default)]
     pub date_us: u64,
+    /// It is its term's last, and the leader has stopped answering.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub resigns: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +74,9 @@ pub struct State {
     pub term: u64,
     pub leader: Option<Candidate>,
     pub(crate) earlier_leases_are_over: bool,
+    /// The leader has resigned, and no earlier one can still answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_vacant: bool,
     pub records: Records,
     /// The entry that last changed each record in [`DATED`], in any epoch. Formats up to 6 had none.
     #[serde(default)]
@@ -93,6 +99,7 @@ impl State {
             term,
             leader,
             earlier_leases_are_over: true,
+            is_vacant: false,
             records,
             last_changes: BTreeMap::new(),
         }
@@ -198,6 +205,7 @@ impl State {
     pub(crate) fn apply(&mut self, entry: Entry) {
         self.entry += 1;
         self.earlier_leases_are_over = entry.earlier_leases_are_over;
+        self.is_vacant = entry.resigns && entry.earlier_leases_are_over;
         if entry.leader.is_some() {
             (self.term, self.leader) = (self.term + 1, entry.leader);
             self.terms.push((self.entry, entry.nonce));

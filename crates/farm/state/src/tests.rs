@@ -538,3 +538,52 @@ async fn an_import_gives_up_only_what_was_done_before_the_earlier_release_last_t
     let dates_us = [0, 4, found.position().date_us, 6];
     assert_eq!(dates_us.map(|date_us| found.follows(seen(date_us))), [false, true, false, false]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_resigns_at_any_moment_is_followed_at_once_and_loses_nothing() {
+    for seed in 0..100 {
+        let (store, told) = (Store::with_farm(seed).await, Mutex::<Told>::default());
+        let (old, writer) = store.claim(1, true).await;
+        // While its writer lives it may answer, so it cannot resign.
+        old.resign().await.unwrap();
+        let leading = async {
+            tokio::select! { _ = serve(&store, &old, &told) => {}, _ = writer.run() => {} }
+        };
+        let handover = async {
+            timeout(LEASE + store.up_to(20_000), leading).await.unwrap_err();
+            let (stopped, before) = (Instant::now(), told.lock().terms.len());
+            let _ = old.resign().await;
+            assert!(before == 1 && old.still_leads().await.is_err());
+            while told.lock().terms.len() == before {
+                sleep(Duration::from_millis(10)).await;
+            }
+            assert!(stopped.elapsed() < Duration::from_secs(1), "seed {seed}: {:?}", stopped.elapsed());
+        };
+        let next = candidate(2, true);
+        tokio::select! { () = handover => {}, () = take_terms(&store, &next, &told) => {} }
+        let last = store.follower().look().await.unwrap().unwrap().clone();
+        told.lock().check(&last);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resignation_shortens_no_earlier_lease_and_no_restores_wait() {
+    for is_restore in [false, true] {
+        let store = Store::with_farm(0).await;
+        let _first = if is_restore { None } else { Some(store.claim(1, true).await) };
+        let (second, writer) = store.claim(2, true).await;
+        drop(writer);
+        second.resign().await.unwrap();
+        let (mut follower, began) = (store.follower(), Instant::now());
+        follower.look().await.unwrap();
+        let next = if is_restore {
+            follower.intervene(Vec::new()).await
+        } else {
+            follower.claim(candidate(3, true), Vec::new()).await
+        };
+        let (third, writer) = next.unwrap().unwrap();
+        tokio::spawn(writer.run());
+        third.still_leads().await.unwrap();
+        assert!(began.elapsed() >= LEASE);
+    }
+}

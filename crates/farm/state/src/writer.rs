@@ -153,6 +153,22 @@ impl Log {
         Err(deposed())
     }
 
+    /// An entry of this term that changes nothing.
+    fn renewal(&self) -> Entry {
+        let (state, date_us) = (self.state.read(), self.bucket.date().as_micros() as u64);
+        let (farm, nonce, earlier_leases_are_over) = (self.farm, state.nonce(), state.earlier_leases_are_over);
+        Entry {
+            farm,
+            nonce,
+            after: nonce,
+            leader: None,
+            earlier_leases_are_over,
+            writes: Vec::new(),
+            date_us,
+            resigns: false,
+        }
+    }
+
     pub async fn append(&self, entry: Entry, last: Option<Renewal>) -> Result<()> {
         let (before, epoch) = {
             let state = self.state.read();
@@ -295,6 +311,24 @@ impl Appender {
         Lease(Some(self.progress.clone()))
     }
 
+    /// Lets another lead without waiting for the lease. It does nothing while the [`Writer`] lives, since the leader may
+    /// answer until that is dropped.
+    pub async fn resign(&self) -> Result<()> {
+        let log = &*self.log;
+        while log.renews && self.progress.has_changed().is_err() {
+            let Err(error) = log.append(Entry { resigns: true, ..log.renewal() }, None).await else { break };
+            // The writer may have been dropped in the middle of an entry.
+            let name = entry_name(log.farm, log.state.read().entry + 1);
+            let next = read::<Entry>(&*log.bucket, name).await?;
+            let state = &mut *log.state.write();
+            match next.filter(|next| next.nonce == state.nonce()).ok_or(error)? {
+                Entry { resigns: true, .. } => break,
+                next => state.apply(next),
+            }
+        }
+        Ok(())
+    }
+
     /// Returns once no other leader can have answered between this term's start and the call.
     pub async fn still_leads(&self) -> Result<()> {
         let (asked, mut progress) = (Instant::now(), self.progress.clone());
@@ -334,7 +368,6 @@ impl Writer {
 
     async fn keep_committing<F: Future<Output = ()>>(&self, witness: impl Fn() -> F) -> Result<Infallible> {
         let (log, mut last) = (&*self.log, self.claimed);
-        let (farm, nonce) = (log.farm, log.state.read().nonce());
         loop {
             // Nothing may change while an earlier leader could still answer without it.
             let may_commit = || Instant::now() >= self.answers_from;
@@ -351,9 +384,8 @@ impl Writer {
             let (writes, count) = if earlier_leases_are_over { take(&mut log.queue.lock()) } else { (Vec::new(), 0) };
             let next = began.at + GAPS[1].min(GAPS[0] * writes.len() as u32);
             if !writes.is_empty() || log.renews && last.at.elapsed() >= RENEWAL {
-                let (date_us, is_change) = (log.bucket.date().as_micros() as u64, !writes.is_empty());
-                let entry = Entry { farm, nonce, after: nonce, leader: None, earlier_leases_are_over, writes, date_us };
-                log.append(entry, Some(last)).await?;
+                let is_change = !writes.is_empty();
+                log.append(Entry { earlier_leases_are_over, writes, ..log.renewal() }, Some(last)).await?;
                 if is_change {
                     witness().await;
                 }
