@@ -33,7 +33,7 @@ pub struct Cache {
     folder: PathBuf,
     capacity_bytes: u64,
     shelf: Shelf,
-    swarm: Swarm,
+    swarm: Arc<Swarm>,
     /// By digest, with when each was last asked for.
     entries: Mutex<HashMap<String, (Arc<Entry>, Instant)>>,
     evicting: tokio::sync::Mutex<()>,
@@ -106,7 +106,7 @@ impl Entry {
 }
 
 impl Cache {
-    pub fn new(folder: PathBuf, capacity_bytes: u64, shelf: Shelf, swarm: Swarm) -> Self {
+    pub fn new(folder: PathBuf, capacity_bytes: u64, shelf: Shelf, swarm: Arc<Swarm>) -> Self {
         Self { folder, capacity_bytes, shelf, swarm, entries: Mutex::default(), evicting: Default::default() }
     }
 

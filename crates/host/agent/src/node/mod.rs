@@ -100,6 +100,7 @@ pub struct Node {
     disk: Disk,
     probes: probes::Probes,
     cache: Cache,
+    swarm: Arc<Swarm>,
     trunk_bytes: u64,
     store: trunks::Store,
     trunk_saves: trunks::Saves,
@@ -185,14 +186,14 @@ impl Node {
             always_tls: false,
         };
         let network = Network::new(listener, settings)?;
-        let swarm = Swarm::new(client.clone(), network.clone(), &agent);
+        let swarm = Arc::new(Swarm::new(client.clone(), network.clone(), &agent));
         let network = Some(network);
         let host = Host::new(HostConfig { scratch: data.work.join(data::TREES), flush_before_resume, cores, network })
             .map_err(|error| {
                 ErrorKind::Internal
                     .because(format!("cannot set up the sandbox: {error}; `lockstep doctor` may say why"))
             })?;
-        let cache = Cache::new(data.work.join(data::CACHE), cache_bytes, shelf, swarm);
+        let cache = Cache::new(data.work.join(data::CACHE), cache_bytes, shelf, swarm.clone());
         Ok(Arc::new(Self {
             client,
             host,
@@ -207,6 +208,7 @@ impl Node {
             data,
             seen,
             cache,
+            swarm,
             state: Mutex::default(),
             started: Notify::new(),
             unlinked: Notify::new(),

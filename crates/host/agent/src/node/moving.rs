@@ -33,9 +33,12 @@ use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
 };
+use tokio_util::bytes::Bytes;
 
 const SNAPSHOT_FILE: &str = "snapshot";
 const REMAINDER_FILE: &str = "remainder";
+/// Says where the snapshot can be fetched, and its size.
+const OFFER_FILE: &str = "offer";
 const RETRY_GAP: Duration = Duration::from_millis(200);
 /// A cluster stands still while it waits for a request to the leader, so one that brings nothing for this long is given up.
 const STALL: Duration = Duration::from_secs(5);
@@ -44,7 +47,10 @@ const STALL: Duration = Duration::from_secs(5);
 pub struct Departure {
     to: Placement,
     fence: Fence,
-    packed: Option<(File, Remainder)>,
+    /// Its new host may read this until the move is decided.
+    snapshot: Option<Arc<File>>,
+    /// Until it has been sent.
+    remainder: Option<Remainder>,
 }
 
 fn is_core_file(path: &Path) -> bool {
@@ -115,7 +121,7 @@ impl Node {
         let brief_stop = self.state.lock().parts.get(&id).map(|held| held.brief_stop.clone());
         brief_stop.unwrap_or_default().end(&part).await;
         let (fence, fenced) = part.fence(Role::Old { fork_stop }).await?;
-        let departure = Some(Departure { to: attempt.id.to, fence: fence.clone(), packed: None });
+        let departure = Some(Departure { to: attempt.id.to, fence: fence.clone(), snapshot: None, remainder: None });
         self.state.lock().parts.entry(id).and_modify(|held| held.departure = departure);
         self.note_move(&stay, Event::Fenced { attempt: attempt.id, is_kept: attempt.agents.contains(&self.agent) });
         self.await_decision(&stay, fence, attempt);
@@ -172,7 +178,7 @@ impl Node {
             let file = file?;
             fence.save(file.try_clone()?).await.map(|remainder| (file, remainder))
         };
-        let packed = match save(tempfile::tempfile_in(&self.data.work)).await {
+        let (snapshot, remainder) = match save(tempfile::tempfile_in(&self.data.work)).await {
             // A disk that is full or failing may be the very reason for the drain.
             Err(crate::Error::Host(_)) => {
                 save(memfd_create(SNAPSHOT_FILE, MemfdFlags::CLOEXEC).map(File::from).map_err(Into::into)).await
@@ -180,29 +186,48 @@ impl Node {
             packed => packed,
         }?;
         hooks::move_step("saved").await;
-        self.with_departure(id, |it| (it.to == to).then(|| it.packed = Some(packed)))
+        self.with_departure(id, |it| {
+            (it.to == to).then(|| (it.snapshot, it.remainder) = (Some(snapshot.into()), Some(remainder)))
+        })
     }
 
-    /// A part that has been packed, as tar archives.
+    /// A part that has been packed, as tar archives. The first request gets all but the snapshot, which is only offered.
+    /// A host that cannot fetch that from here asks again.
     pub(super) fn departure(&self, id: ClusterId) -> Result<ByteStream> {
-        let (stay, (snapshot, remainder)) = (self.stay(id)?, self.with_departure(id, |it| it.packed.take())?);
+        let (snapshot, remainder) = self.with_departure(id, |it| Some((it.snapshot.clone()?, it.remainder.take())))?;
+        let (stay, bytes) = (self.stay(id)?, snapshot.metadata()?.len());
+        let Some(remainder) = remainder else {
+            return Ok(saved::archive(saved::entry(
+                Path::new(SNAPSHOT_FILE),
+                bytes,
+                upload::body_of(snapshot.try_clone()?),
+            )));
+        };
         let is_wanted = |name: &Path| name.as_os_str().is_empty() || is_core_file(name);
         let cores = pipe(move || Ok(upload::archive_of(stay.folder.clone(), <_>::default(), is_wanted)));
-        let remainder = link::encode(&remainder);
-        let remainder =
-            saved::entry(Path::new(REMAINDER_FILE), remainder.len() as u64, stream::iter([Ok(remainder)]).boxed());
-        let snapshot = saved::entry(Path::new(SNAPSHOT_FILE), snapshot.metadata()?.len(), upload::body_of(snapshot));
-        Ok(cores.chain(saved::archive(remainder.chain(snapshot).boxed())).boxed())
+        let entry =
+            |name, bytes: Bytes| saved::entry(Path::new(name), bytes.len() as u64, stream::iter([Ok(bytes)]).boxed());
+        let offer = entry(OFFER_FILE, link::encode(&(self.swarm.offer(&snapshot), bytes)));
+        Ok(cores.chain(saved::archive(entry(REMAINDER_FILE, link::encode(&remainder)).chain(offer).boxed())).boxed())
     }
 
     /// The next agent deletes the folder, if this one is killed.
     async fn fetch_departure(&self, id: ClusterId, to: Placement, part: u16, patience: Duration) -> Result<TempDir> {
         let folder = TempDir::new_in(self.data.work.join(super::data::TREES))?;
-        let archives = unless_stalled(patience, self.client.departure(id, to, part)).await??;
-        let archives = stream::try_unfold(archives, move |mut rest| async move {
-            Ok(unless_stalled(patience, rest.try_next()).await??.map(|chunk| (chunk, rest)))
-        });
-        upload::unpack_output(sparing(folder.path(), archives.fuse().boxed())?, folder.path().to_owned()).await?;
+        let through_leader = async || {
+            let archives = unless_stalled(patience, self.client.departure(id, to, part)).await??;
+            let archives = stream::try_unfold(archives, move |mut rest| async move {
+                Ok(unless_stalled(patience, rest.try_next()).await??.map(|chunk| (chunk, rest)))
+            });
+            upload::unpack_output(sparing(folder.path(), archives.fuse().boxed())?, folder.path().to_owned()).await
+        };
+        through_leader().await?;
+        let (spool, bytes) = link::decode(&tokio::fs::read(folder.path().join(OFFER_FILE)).await?)?;
+        let snapshot = folder.path().join(SNAPSHOT_FILE);
+        if !self.swarm.take_whole(spool, bytes, File::create(&snapshot)?).await? {
+            fs::remove_file(snapshot)?;
+            through_leader().await?;
+        }
         Ok(folder)
     }
 

@@ -1,4 +1,4 @@
-//! Fetching a large upload from other agents, as [`lockstep_api::swarm`] has it.
+//! Fetching from other agents: a large upload, as [`lockstep_api::swarm`] has it, or the snapshot of a part that moves.
 
 use crate::peer::Network;
 use futures_util::{TryStreamExt, future::try_join_all};
@@ -57,6 +57,23 @@ impl Swarm {
         failures.len() < MAX_FAILURES
     }
 
+    /// Lets other agents read a file for as long as it lives.
+    pub fn offer(&self, file: &Arc<File>) -> Spool {
+        Spool { id: self.network.offer(file), ..self.own }
+    }
+
+    /// Copies a file that a peer has offered. If it gives `false`, that must come another way.
+    pub async fn take_whole(&self, peer: Spool, bytes: u64, into: File) -> Result<bool> {
+        let into = Arc::new(into);
+        for chunk in swarm::chunks(bytes) {
+            crate::room::check_spare(&into, chunk.end - chunk.start)?;
+            if !self.reaches_peers() || !self.take_from_peer(peer, chunk, &into).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Gives the archive, checked, in a file of this folder. With nothing, it should be fetched the plain way.
     pub async fn fetch(&self, digest: &str, folder: &Path) -> Result<Option<File>> {
         if !self.reaches_peers() {
@@ -68,7 +85,7 @@ impl Swarm {
             return Ok(None);
         }
         let file = Arc::new(tempfile::tempfile_in(folder)?);
-        let spool = Spool { id: self.network.offer(&file), ..self.own };
+        let spool = self.offer(&file);
         let arriving = Arriving { digest, file, spool, bytes, chunks: swarm::chunks(bytes), has: Mutex::default() };
         try_join_all((0..LANES).map(|_| self.run_lane(&arriving))).await?;
         // A leader's answer may have been lost.
@@ -97,7 +114,9 @@ impl Swarm {
                 break;
             };
             failed = match from {
-                Some(peer) if !self.take_from_peer(arriving, chunk, peer).await? => Some(peer),
+                Some(peer) if !self.take_from_peer(peer, arriving.chunks[chunk].clone(), &arriving.file).await? => {
+                    Some(peer)
+                }
                 _ => None,
             };
             if from.is_none() || failed.is_some() {
@@ -108,13 +127,13 @@ impl Swarm {
         Ok(())
     }
 
-    async fn take_from_peer(&self, arriving: &Arriving<'_>, chunk: usize, peer: Spool) -> Result<bool> {
-        let (network, bytes, file) = (self.network.clone(), arriving.chunks[chunk].clone(), arriving.file.clone());
+    async fn take_from_peer(&self, peer: Spool, bytes: Range<u64>, into: &Arc<File>) -> Result<bool> {
+        let (network, file) = (self.network.clone(), into.clone());
         let taken = spawn_blocking(move || network.fetch_chunk(peer, bytes, &file)).await?;
         match &taken {
             Ok(()) => self.failures.lock().clear(),
             Err(error) => {
-                tracing::info!(peer = %peer.address, %error, "a chunk comes from the store, since a peer did not give it");
+                tracing::info!(peer = %peer.address, %error, "a chunk comes another way, since a peer did not give it");
                 self.failures.lock().push(Instant::now());
             }
         }
