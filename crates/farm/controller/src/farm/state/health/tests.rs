@@ -110,10 +110,10 @@ fn whatever_hosts_lack_most_stay_open_and_none_is_closed_without_cause() {
             let is_odd = |all: &[bool], host: usize| all[host] && 2 * all.iter().filter(|it| **it).count() < hosts;
             for (host, name) in NAMES.iter().enumerate().take(hosts) {
                 match health.why_closed(name).map(|finding| &finding.flaw) {
-                    Some(Flaw::Slow) => assert!(is_odd(&is_slow, host), "seed {seed}"),
                     Some(Flaw::Lacks(file)) => {
                         assert!(is_odd(&lacks[file.parse::<usize>().unwrap()], host), "seed {seed}")
                     }
+                    Some(flaw) => assert!(*flaw == Flaw::Slow && is_odd(&is_slow, host), "seed {seed}"),
                     None => assert!(!is_odd(&is_slow, host) || 2 * (count + 1) >= hosts, "seed {seed}"),
                 }
             }
