@@ -50,6 +50,9 @@ pub struct Controller {
     /// A file or folder in which hosts may differ. None is closed for lacking it, or anything beneath it
     #[arg(long, env = "LOCKSTEP_MAY_DIFFER", value_name = "PATH", value_delimiter = ',', value_parser = absolute)]
     may_differ: Vec<PathBuf>,
+    /// The share of batches' time that goes on replaying their runs on other hosts, to find a host that computes wrongly
+    #[arg(long, env = "LOCKSTEP_AUDIT", value_name = "PERCENT", default_value = "1.5", value_parser = percentage)]
+    audit: f64,
     #[command(flatten)]
     choices: Choices,
     /// Print the certificate authority that the token stands for, for clients such as curl, and exit
@@ -108,6 +111,11 @@ fn absolute(path: &str) -> Result<PathBuf, &'static str> {
     path.starts_with('/').then(|| path.into()).ok_or("it must start with /")
 }
 
+fn percentage(text: &str) -> Result<f64, &'static str> {
+    let number = text.strip_suffix('%').unwrap_or(text).parse().ok();
+    number.filter(|number| (0.0..=1000.0).contains(number)).ok_or("it must be a number from 0 to 1000")
+}
+
 impl Controller {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         let token = self.token.unwrap_or_default();
@@ -142,6 +150,7 @@ impl Controller {
             url,
             retention,
             may_differ: self.may_differ,
+            audit_share: self.audit / 100.0,
             shares_files: false,
             version: &lockstep_agent::VERSION,
             has_own_hosts: false,

@@ -43,6 +43,7 @@ impl LocalFarm {
             url,
             retention: Duration::MAX,
             may_differ: Vec::new(),
+            audit_share: 0.0,
             shares_files: true,
             version: &lockstep_agent::VERSION,
             has_own_hosts: true,

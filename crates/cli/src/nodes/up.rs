@@ -134,6 +134,7 @@ impl Up {
                 url: url.clone(),
                 retention: self.retention.time,
                 may_differ: Vec::new(),
+                audit_share: 0.0,
                 shares_files: false,
                 version: &lockstep_agent::VERSION,
                 has_own_hosts: self.hosts > 0,

@@ -4,6 +4,7 @@
 mod support;
 
 mod assertions;
+mod audits;
 mod backups;
 mod bad_input;
 mod bad_uploads;
@@ -52,6 +53,7 @@ mod findings;
 mod follow;
 mod fork;
 mod generated_folders;
+mod handovers;
 mod hard_links;
 mod histories;
 mod host_faults;
@@ -118,6 +120,7 @@ mod snapshots;
 mod socket_memory;
 mod stages;
 mod stalled_callers;
+mod starved_hosts;
 mod stored;
 mod stored_trunks;
 mod streams;

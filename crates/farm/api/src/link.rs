@@ -142,6 +142,9 @@ pub struct Load {
     pub has_disk_stalled: bool,
     /// How often a second one of its cores does a fixed piece of work, or zero if that is not known.
     pub speed: u64,
+    /// Hosts with the same value have CPUs that guests and replays cannot tell apart.
+    pub cpu_kind: u64,
+    pub cpu_time: CpuTime,
     /// The Python modules that its guests have imported from its own folders.
     pub modules: Vec<String>,
     /// How many more processes the machine can spare.
@@ -151,6 +154,15 @@ pub struct Load {
     /// A report between two heartbeats has only those that have just started.
     pub parts: Vec<(ClusterId, PartLoad)>,
     pub trunks: Vec<KeptTrunk>,
+}
+
+/// What an agent's guests have asked of its cores since it started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CpuTime {
+    /// The real time for which they had work to do.
+    pub wanted_ns: u64,
+    /// The part of that in which they had a core.
+    pub had_ns: u64,
 }
 
 /// A paused run that an agent keeps for later episodes with the same prefix.
@@ -200,6 +212,17 @@ pub enum PartState {
     Uploading,
     /// With its output, compressed, if that is small. Otherwise it has been handed in, or is withheld.
     Ended(Box<Record>, Option<Bytes>),
+    /// An earlier agent has left its files in this one's folder. Only `Hello` has this.
+    Left {
+        /// That agent ended it in good order, so the files are whole.
+        has_record: bool,
+    },
+}
+
+impl PartState {
+    pub fn is_left(&self) -> bool {
+        matches!(self, Self::Left { .. })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -247,6 +270,12 @@ pub enum Request {
     ReleaseOnce {
         order: u64,
         lease: u64,
+    },
+    /// Has a part that was [left](PartState::Left) hand in its files under this number, and then end.
+    HandInLeft {
+        part: u16,
+        /// For a part that has none of its own.
+        record: Box<Record>,
     },
 }
 
@@ -337,6 +366,8 @@ pub enum Keeping {
     OutputAndWarps(KeepPasses),
     /// The output of a run in which nothing failed waits for [`Request::HandIn`]. A search wants few of those.
     Failures,
+    /// The farm wants only its record.
+    Nothing,
 }
 
 impl Default for Keeping {
@@ -362,9 +393,8 @@ impl Keeping {
 
     /// The parts of a spread cluster may not agree on its outcome, so they withhold nothing.
     pub fn withholds(self, parts: usize, record: &Record) -> bool {
-        self == Self::Failures
-            && parts == 1
-            && matches!(record.outcome, Some(Outcome::Pass | Outcome::Untried | Outcome::Incomplete))
+        let is_clean = matches!(record.outcome, Some(Outcome::Pass | Outcome::Untried | Outcome::Incomplete));
+        self == Self::Nothing || self == Self::Failures && parts == 1 && is_clean
     }
 }
 

@@ -51,6 +51,8 @@ pub struct Config {
     pub retention: Duration,
     /// No host is closed for lacking these, or anything beneath them.
     pub may_differ: Vec<std::path::PathBuf>,
+    /// The share of batches' time that goes on replaying their runs on other hosts.
+    pub audit_share: f64,
     /// Episodes may name files that were not uploaded. It suits only a farm that is all on its one caller's machine.
     pub shares_files: bool,
     /// It has started agents on its own machine.

@@ -16,6 +16,7 @@ type Labelled<M> = Family<[(&'static str, String); 1], M>;
 pub struct Metrics {
     episodes: Labelled<Counter>,
     declines: Labelled<Counter>,
+    audits: Labelled<Counter>,
     warps: Counter,
     cluster_seconds: Counter<f64, AtomicU64>,
     idle_seconds: Counter<f64, AtomicU64>,
@@ -50,6 +51,10 @@ impl Metrics {
     /// Counts a cluster that has ended for good.
     pub fn count_outcome(&self, record: &Record) {
         self.episodes.get_or_create(&[("outcome", word(record.outcome))]).inc();
+    }
+
+    pub fn count_audit(&self, has_repeated: bool) {
+        self.audits.get_or_create(&[("result", if has_repeated { "same" } else { "differed" }.to_owned())]).inc();
     }
 
     pub fn count(&self, record: &Record) {
@@ -93,10 +98,11 @@ impl Metrics {
         all.register("closed_host", "An agent that is heard and gets no work, and why", closed);
         all.register(
             "hosts_closed",
-            "Times that an agent was closed for its files or speed",
+            "Times that an agent was closed for its files, speed or results",
             self.hosts_closed.clone(),
         );
-        all.register("moves", "Clusters that have moved off drained hosts", self.moves.clone());
+        all.register("audits", "Runs that another host has replayed, by result", self.audits.clone());
+        all.register("moves", "Clusters that have moved off drained or starved hosts", self.moves.clone());
         all.register("overloaded_seconds", "Time for which the leader ran late", self.overloaded_seconds.clone());
         all.register("episodes", "Episodes that have ended, by outcome", self.episodes.clone());
         all.register("retries", "Attempts that were lost and queued again", self.retries.clone());

@@ -78,7 +78,8 @@ mod present {
         env::var_os("LOCKSTEP_SNAPSHOTS").map(new_file).transpose()
     }
 
-    /// With `LOCKSTEP_MOVE_STEPS=FOLDER`, a move waits after a step while a file there has its name, and says so in that file.
+    /// With `LOCKSTEP_MOVE_STEPS=FOLDER`, a move or a hand-in waits at a step while a file there has its name, and says so
+    /// in that file.
     pub async fn move_step(step: &str) {
         let file = env::var_os("LOCKSTEP_MOVE_STEPS").map(|folder| std::path::Path::new(&folder).join(step));
         let Some(file) = file.filter(|file| file.exists()) else { return };
@@ -92,6 +93,32 @@ mod present {
     pub fn slowness() -> u32 {
         let read = |path| std::fs::read_to_string(path).ok()?.parse().ok();
         env::var_os("LOCKSTEP_SLOWNESS_FILE").and_then(read).unwrap_or(1)
+    }
+
+    /// While the file `LOCKSTEP_STARVING_FILE` is there, a part waits 19 times as long as it has run. Gives that time.
+    pub fn starve(ran_ns: u64) -> u64 {
+        let waited_ns = existing("LOCKSTEP_STARVING_FILE").map_or(0, |_| 19 * ran_ns);
+        std::thread::sleep(Duration::from_nanos(waited_ns));
+        waited_ns
+    }
+
+    /// While the file `LOCKSTEP_MISCOMPUTING_FILE` is there, a member's variable `MISCOMPUTES` becomes 1, which no recording shows.
+    /// If it says `once`, it is then deleted.
+    pub fn miscompute(members: &mut [lockstep_episode::Member]) {
+        let Some(file) = existing("LOCKSTEP_MISCOMPUTING_FILE") else { return };
+        members.iter_mut().filter_map(|member| member.env.get_mut("MISCOMPUTES")).for_each(|value| *value = "1".into());
+        if std::fs::read(&file).is_ok_and(|text| text == b"once") {
+            let _ = std::fs::remove_file(file);
+        }
+    }
+
+    /// While the file `LOCKSTEP_FIREWALL_FILE` is there, other agents get none of the files that this one offers.
+    pub fn refuses_chunks() -> bool {
+        existing("LOCKSTEP_FIREWALL_FILE").is_some()
+    }
+
+    fn existing(variable: &str) -> Option<std::path::PathBuf> {
+        env::var_os(variable).map(std::path::PathBuf::from).filter(|path| path.exists())
     }
 
     /// What the agent sends to others is delayed at random, by up to this much.
@@ -126,6 +153,16 @@ mod absent {
     pub fn slowness() -> u32 {
         1
     }
+
+    pub fn refuses_chunks() -> bool {
+        false
+    }
+
+    pub fn starve(_ran_ns: u64) -> u64 {
+        0
+    }
+
+    pub fn miscompute(_members: &mut [lockstep_episode::Member]) {}
 
     pub fn crash_point(_part: u16, _seq: u64, _step: &str) {}
 

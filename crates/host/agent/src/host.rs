@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     /// Under a quota of CPU time or of cores, a core that is idle is not free.
     pub lends_cores: bool,
     pub awaited: cores::Awaited,
+    pub cpu_time: parking_lot::Mutex<lockstep_api::link::CpuTime>,
     pub network: Option<Network>,
     pub flush_before_resume: bool,
 }
@@ -63,6 +64,7 @@ impl Host {
             digests: Digests::new(sandbox.clone())?,
             sandbox,
             telltales,
+            cpu_time: Default::default(),
             lends_cores: cores.len() > 1 && quota >= cores.len(),
             awaited: cores::Awaited::default(),
             cores,

@@ -96,6 +96,19 @@ impl Nodes {
         running
     }
 
+    /// With an address of its own, an agent counts as another machine. The tests' hooks heed its files `NAME.HOOK`.
+    pub fn machine(&self, name: &str, cores: usize) -> Running {
+        let (listen, cores) = (format!("127.0.0.{}:0", name.as_bytes()[0]), cores.to_string());
+        let mut command =
+            self.command(&["agent", "--name", name, "--data", name, "--cores", &cores, "--listen", &listen]);
+        command.env("LOCKSTEP_MISCOMPUTING_FILE", format!("{name}.miscomputes"));
+        command.env("LOCKSTEP_STARVING_FILE", format!("{name}.starves"));
+        command.env("LOCKSTEP_FIREWALL_FILE", format!("{name}.refuses"));
+        let running = spawn(command);
+        eventually("the agent has joined", || self.host(name).filter(|host| host["pid"] == running.0.id()));
+        running
+    }
+
     /// The agent `small`, with a disk of 48 MiB in namespaces that need no root. It runs as an ordinary user in them.
     pub fn agent_on_a_small_disk(&self) -> Running {
         let script = "mkdir small && mount -t tmpfs -o size=48m none small && \

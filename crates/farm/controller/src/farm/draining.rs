@@ -20,7 +20,7 @@ const IDLE_GAP: Duration = Duration::from_millis(250);
 /// Most of a batch's episodes end sooner than they would move.
 const LEAST_AGE: Duration = Duration::from_secs(2);
 /// For each host. An agent packs fewer at once, and a cluster stands still while it waits for that.
-const MOVES_AT_ONCE: usize = 4;
+pub(super) const MOVES_AT_ONCE: usize = 4;
 /// The deadline that an agent repeats differs by the time on the way.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
 
@@ -161,7 +161,7 @@ fn has_gone_for_good(host: &Host) -> bool {
     host.record.agent.ephemeral && host.record.lost_at_s.is_some()
 }
 
-fn demand_of(cluster: &Cluster, Part { load, .. }: &Part) -> Demand {
+pub(super) fn demand_of(cluster: &Cluster, Part { load, .. }: &Part) -> Demand {
     Demand {
         cores: Demand::cores_of_part(load.busy_cores.unwrap_or(1.0), cluster.parts.len()),
         memory_bytes: load.memory_bytes,
@@ -172,9 +172,7 @@ fn demand_of(cluster: &Cluster, Part { load, .. }: &Part) -> Demand {
 }
 
 fn is_due(cluster: &Cluster) -> bool {
-    cluster.can_move()
-        && cluster.moves.targets.is_empty()
-        && cluster.moves.setback.as_ref().is_none_or(|(_, until)| *until <= Instant::now())
+    cluster.may_try_to_move()
         && (cluster.batch().is_none() || cluster.is_trunk() || cluster.placed.elapsed() >= LEAST_AGE)
 }
 

@@ -19,6 +19,7 @@
 //! | callers' own clusters | [`Steering`] |
 //! | reading a cluster | [`Inspector`] |
 //! | moving clusters off drained hosts | [`draining`] |
+//! | moving them off starved hosts | [`stragglers`] |
 //! | streams from agents | [`streams`] |
 //! | spreading uploads among agents | [`swarms`] |
 //! | refusing orders that come late | [`orders`] |
@@ -43,6 +44,7 @@ mod placing;
 mod reach;
 mod state;
 mod stored_trunks;
+mod stragglers;
 pub mod streams;
 mod swarms;
 mod sweeper;
@@ -112,6 +114,8 @@ impl Leader {
             never = self.keep_watching_owners() => never,
             never = self.keep_draining() => never,
             never = self.keep_judging_hosts() => never,
+            never = self.keep_auditing() => never,
+            never = self.keep_relieving_starved_hosts() => never,
             never = Hosts::of(self).keep_freeing_stuck_clusters() => never,
             never = self.keep_reviving() => never,
             never = self.keep_trimming_trunks() => never,

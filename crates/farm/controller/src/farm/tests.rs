@@ -97,6 +97,7 @@ impl Stores {
             url,
             retention,
             may_differ: Vec::new(),
+            audit_share: 0.0,
             shares_files: false,
             version: "",
             has_own_hosts: false,

@@ -4,7 +4,7 @@ use super::{Node, parcels::Line, parts::ended};
 use crate::{Part, State};
 use futures_util::{
     FutureExt, TryFutureExt,
-    future::{BoxFuture, Shared, ok},
+    future::{BoxFuture, Shared, ok, ready},
 };
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
@@ -49,6 +49,7 @@ impl Node {
             }
             Request::Move(step) => async move { node.take_step(id, step).await }.boxed(),
             Request::HandIn => async move { node.hand_in_on_request(id).await.map(done) }.boxed(),
+            Request::HandInLeft { part, record } => ready(self.hand_in_left(id, part, record).map(done)).boxed(),
             Request::LookFor(paths) => async move {
                 let look = move || {
                     let base = node.host.0.digests.view()?;

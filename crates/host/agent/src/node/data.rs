@@ -1,10 +1,12 @@
 //! The agent's data folder. It may be any folder, so nothing in it is deleted unless it is marked as the agent's.
 
+use lockstep_api::{ClusterId, Space, link::LEAST_DISK_BYTES};
 use rustix::{
     fs::{FallocateFlags, Mode, StatVfsMountFlags, chmod, fallocate, statvfs},
     io::Errno,
 };
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -22,6 +24,8 @@ const ELSEWHERE: &str = "choose another folder with --data, or with TMPDIR for a
 
 pub struct DataFolder {
     pub work: PathBuf,
+    /// The clusters whose folders an earlier agent has left, and which may be all that their callers get.
+    pub left: Vec<ClusterId>,
     /// Keeps a second agent out.
     _lock: File,
 }
@@ -41,9 +45,15 @@ impl DataFolder {
         }
         fs::create_dir_all(&work)?;
         let found = fs::read_dir(&work)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+        let mut left = Vec::new();
         if found.iter().any(|name| name == MARKER) {
-            let own = found.iter().filter(|name| CONTENTS.iter().any(|own| name == own));
-            own.map(|name| work.join(name)).try_for_each(fs::remove_dir_all)?;
+            for name in CONTENTS.into_iter().filter(|own| found.iter().any(|name| name == own)) {
+                if name == CLUSTERS && Space::of(&work).is_some_and(|space| space.free_bytes >= LEAST_DISK_BYTES) {
+                    left = keep_clusters(&work.join(name))?;
+                } else {
+                    fs::remove_dir_all(work.join(name))?;
+                }
+            }
         } else if had_agent
             && found.iter().any(|name| name == TREES)
             && found.iter().all(|name| CONTENTS.iter().any(|own| name == own))
@@ -66,7 +76,7 @@ impl DataFolder {
         }
         // A set-id mode is one that needs an extended attribute.
         lockstep_modes::set(&marker, 0o4644).map_err(|_| refusal("its file system has no extended attributes"))?;
-        Ok(Self { work, _lock: lock })
+        Ok(Self { work, left, _lock: lock })
     }
 
     pub fn begin_saving(&self) -> io::Result<File> {
@@ -80,6 +90,21 @@ impl DataFolder {
         let marker = self.work.join(MARKER);
         if marker.exists() { Ok(()) } else { File::create(marker)?.sync_all() }
     }
+}
+
+/// Deletes all in a folder but the files of clusters that have had only one stay, and gives those clusters.
+fn keep_clusters(folder: &Path) -> io::Result<Vec<ClusterId>> {
+    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    let repeated = HashSet::<_>::from_iter(paths.iter().filter(|it| it.extension().is_some()).map(|it| it.file_stem()));
+    let mut kept = Vec::new();
+    for path in &paths {
+        match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
+            _ if !path.is_dir() => fs::remove_file(path)?,
+            Some(id) if !repeated.contains(&path.file_name()) => kept.push(id),
+            _ => fs::remove_dir_all(path)?,
+        }
+    }
+    Ok(kept)
 }
 
 /// Blocks until the agent that has this data folder has stored the trunks that it has begun to, or has died.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 const ASKING_GAP: Duration = Duration::from_millis(100);
 /// Clusters that could not move have this long to hand in their output.
-const HANDING_IN: Duration = Duration::from_secs(5);
+pub(super) const HANDING_IN: Duration = Duration::from_secs(5);
 /// It outlasts a change of leader.
 const PATIENCE_ALONE: Duration = Duration::from_secs(8);
 
@@ -30,6 +30,9 @@ impl Node {
         while !self.is_empty_and_unlinked() {
             if hopeful.elapsed() >= patience && !deadline.is_zero() {
                 let handing_in = if self.state.lock().outbox.is_some() { HANDING_IN } else { Duration::ZERO };
+                if handing_in.is_zero() {
+                    let _ = timeout(notice.saturating_sub(began.elapsed()), self.leave_callers_clusters()).await;
+                }
                 (deadline, end) = (Duration::ZERO, end.min(began.elapsed() + handing_in));
             }
             if deadline.is_zero() && self.is_handing_in() {
@@ -37,6 +40,7 @@ impl Node {
             }
             // What is left of the notice is for the output.
             if collects_until.take_if(|until| began.elapsed() >= *until).is_some() {
+                self.last_call.cancel();
                 self.parts_that(|state| matches!(state, PartState::Running | PartState::Paused))
                     .into_iter()
                     .for_each(|id| self.abort(id));
@@ -63,12 +67,12 @@ impl Node {
         is_linked && !self.parts_that(|state| !matches!(state, PartState::Ended(..))).is_empty()
     }
 
-    fn parts_that(&self, is_meant: impl Fn(&PartState) -> bool) -> Vec<ClusterId> {
+    pub(super) fn parts_that(&self, is_meant: impl Fn(&PartState) -> bool) -> Vec<ClusterId> {
         self.state.lock().parts.iter().filter(|(_, held)| is_meant(&held.state)).map(|(id, _)| *id).collect()
     }
 
     fn is_empty_and_unlinked(&self) -> bool {
         let state = self.state.lock();
-        state.parts.is_empty() && state.outbox.is_none()
+        state.parts.values().all(|held| held.state.is_left()) && state.outbox.is_none()
     }
 }

@@ -173,7 +173,7 @@ impl Node {
             }
             ToAgent::Refused(why) => {
                 // Its name is another's, so nothing that it holds counts.
-                let held = Vec::from_iter(self.state.lock().parts.keys().copied());
+                let held = self.parts_that(|state| !state.is_left());
                 held.into_iter().for_each(|id| drop(tokio::spawn(self.remove(id))));
                 return Err(ErrorKind::Conflict.because(why));
             }

@@ -12,7 +12,7 @@ use std::{
     io::{self, Write},
     net::SocketAddr,
     path::Path,
-    sync::atomic::Ordering::Relaxed,
+    sync::{LazyLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -66,6 +66,14 @@ impl Meter {
     }
 }
 
+static CPU_KIND: LazyLock<u64> = LazyLock::new(|| {
+    number(format!("{:?} {}", lockstep_device::Cpu::of_this_host(), crate::replay::host_register_sets()))
+});
+
+fn number(text: String) -> u64 {
+    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
 /// A new incarnation of an agent on this machine.
 pub fn describe(
     name: String,
@@ -76,9 +84,6 @@ pub fn describe(
 ) -> io::Result<Agent> {
     // Machines that were cloned from one snapshot share a boot id, but not an address.
     let (boot, allowed) = (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, crate::cores::allowed()?);
-    let number = |text: String| {
-        u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    };
     Ok(Agent {
         name,
         incarnation: rand::random(),
@@ -149,6 +154,8 @@ impl Node {
             available_disk_bytes: if state.doubts_disk { 0 } else { self.disk.free_bytes() },
             has_disk_stalled: self.probes.has_disk_stalled(),
             speed: self.probes.speed(),
+            cpu_kind: *CPU_KIND,
+            cpu_time: *self.host.0.cpu_time.lock(),
             modules: self.host.0.digests.modules(),
             available_processes: available_processes(own_processes, processes_of(&state.trunks)),
             group_processes: lockstep_sandbox::MAX_GROUP_PROCESSES,

@@ -11,6 +11,7 @@ mod data;
 mod disk;
 mod isolation;
 mod leaving;
+mod left;
 mod linger;
 mod link;
 mod load;
@@ -67,7 +68,7 @@ pub struct Config {
     pub servers: String,
     pub token: String,
     pub name: String,
-    /// The agent keeps its files in `work` in this folder, and deletes them when it starts.
+    /// The agent keeps its files in `work` in this folder, and clears that when it starts.
     pub data: PathBuf,
     /// Where other agents reach it. By default, a free port on the address that leads to the first controller.
     pub listen: Option<SocketAddr>,
@@ -113,6 +114,8 @@ pub struct Node {
     uploads: Semaphore,
     saves: Semaphore,
     inline_budget: Arc<Semaphore>,
+    /// Cancelled when the rest of its notice is needed for members' output.
+    last_call: CancellationToken,
 }
 
 /// One lock covers both, so that each change is either in a link's `Hello` or sent on that link.
@@ -194,7 +197,7 @@ impl Node {
                     .because(format!("cannot set up the sandbox: {error}; `lockstep doctor` may say why"))
             })?;
         let cache = Cache::new(data.work.join(data::CACHE), cache_bytes, shelf, swarm.clone());
-        Ok(Arc::new(Self {
+        let node = Self {
             client,
             host,
             store,
@@ -215,7 +218,10 @@ impl Node {
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             saves: Semaphore::new(SAVES_AT_ONCE),
             inline_budget: Arc::new(Semaphore::new(uploads::INLINE_BUDGET_BYTES)),
-        }))
+            last_call: CancellationToken::new(),
+        };
+        node.hold_what_was_left();
+        Ok(Arc::new(node))
     }
 
     /// Cancelled once another controller leads. The old one may have stalled, and would then keep its streams for ever.

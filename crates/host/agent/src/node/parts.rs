@@ -83,7 +83,7 @@ pub struct Held {
 }
 
 impl Held {
-    fn new(stay: Arc<Stay>, lineage: Arc<ForkLineage>) -> Self {
+    pub(super) fn new(stay: Arc<Stay>, lineage: Arc<ForkLineage>) -> Self {
         let (spec, ties, steps, part, meter, streams, departure, standing) = Default::default();
         let (state, since) = (PartState::Preparing, Instant::now());
         Self {
@@ -129,7 +129,7 @@ fn localize(fetched: &HashMap<String, Arc<Entry>>, source: &mut Source) -> Optio
 }
 
 impl State {
-    fn report(&mut self, cluster: ClusterId, state: PartState) {
+    pub(super) fn report(&mut self, cluster: ClusterId, state: PartState) {
         if let Some(held) = self.parts.get_mut(&cluster) {
             held.state = state.clone();
         }
@@ -187,6 +187,7 @@ impl Node {
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
             let on_this_host = |error: Error| error.kind.because(format!("on host {}, {error}", node.agent.name));
             let submitted = episode.members.clone();
+            crate::hooks::miscompute(&mut episode.members);
             let replay = node.fetch_recording(&mut episode, &here, until_ns).await.map_err(on_this_host)?;
             let files = node.fetch_files(&mut episode, &here).await.map_err(on_this_host)?;
             node.free_descriptors(1, here.len()).await;
@@ -453,6 +454,10 @@ impl Node {
             let Err(error) = self.hand_in(id, lineage.part, kind).await else { continue };
             let lost = format!("host {} could not hand in the {}: {error}", self.agent.name, kind.as_str());
             tracing::warn!(cluster = %id, "{lost}");
+            // The leader may have a reason of its own for the report.
+            if let Some(member) = record.members.first_mut().filter(|_| lineage.steered) {
+                member.notices.push(lockstep_record::Notice { at_ns: record.clock_ns, text: lost.clone() });
+            }
             match &mut record.reason {
                 Some(reason) if has_failed => *reason += &format!("; {lost}"),
                 _ if error.kind == ErrorKind::DiskFull && !self.disk.has_objects() => record.end(Cause::DiskFull, lost),

@@ -261,21 +261,26 @@ fn frames_of(output: Lingering) -> BoxStream<'static, Frame> {
 
 /// A part's folder as a tar archive, without the warp log.
 pub fn output(folder: PathBuf, kept: KeepPasses) -> ByteStream {
-    pipe(move || output_pieces(folder, kept))
+    pipe(move || output_pieces(folder, kept, true))
+}
+
+pub fn output_without_results(folder: PathBuf) -> ByteStream {
+    pipe(move || output_pieces(folder, KeepPasses::All, false))
 }
 
 pub fn write_output(folder: &Path, kept: KeepPasses, mut into: impl Write) -> io::Result<()> {
-    output_pieces(folder.to_owned(), kept)?.try_for_each(|piece| into.write_all(&piece?))
+    output_pieces(folder.to_owned(), kept, true)?.try_for_each(|piece| into.write_all(&piece?))
 }
 
-fn output_pieces(folder: PathBuf, kept: KeepPasses) -> io::Result<Box<dyn Pieces>> {
+fn output_pieces(folder: PathBuf, kept: KeepPasses, has_results: bool) -> io::Result<Box<dyn Pieces>> {
     // A part that could not start has none. Making it here could bring back one that has just been removed.
     if !folder.try_exists()? {
         return Ok(Box::new([Ok(upload::END.to_vec())].into_iter()));
     }
     let is_kept = move |name: &Path| match name.to_str() {
         Some("") => true,
-        Some(WARPS_FOLDER) => false,
+        Some(WARPS_FOLDER | super::left::RECORD_FILE) => false,
+        Some(crate::part::RESULTS_FOLDER) if !has_results => false,
         _ if is_draft(name) => false,
         Some(recording::FOLDER | EPISODE_FILE) => kept == KeepPasses::All,
         _ => kept != KeepPasses::Report,

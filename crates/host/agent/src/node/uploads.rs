@@ -1,20 +1,25 @@
 //! Handing in what parts leave, and sending whatever is too large for the link. A slow store may take any time over it.
 
 use super::{Node, streams};
-use futures_util::{StreamExt, TryStreamExt, future::OptionFuture, stream};
+use crate::part::RESULTS_FOLDER;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, KeepPasses, Object, Result,
     link::{self, MAX_INLINE_OUTPUT_BYTES, Upload},
 };
 use lockstep_client::Movement;
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 use tokio::{sync::OwnedSemaphorePermit, task::spawn_blocking, time::sleep};
 use tokio_util::bytes::Bytes;
+use walkdir::WalkDir;
 
 /// The leader holds inline outputs in memory until they are stored, so each host may have only so much there.
 pub(super) const INLINE_BUDGET_BYTES: usize = 512 << 10;
 /// S3 must be told a body's size. One that is larger than this is made twice, and first only measured.
 const MOST_BYTES_HELD: u64 = 4 << 20;
+/// Results up to this size are still handed in at the end of a notice. Each file counts as the second more.
+const MOST_LATE_BYTES: u64 = 4 << 20;
+const FILE_COST_BYTES: u64 = 4 << 10;
 /// An upload that does not move for this long starts again, with twice the patience.
 const FIRST_PATIENCE: Duration = Duration::from_secs(120);
 const FIRST_RETRY_GAP: Duration = Duration::from_millis(250);
@@ -56,7 +61,24 @@ impl Node {
             Upload::Warps => streams::warps(&stay.folder),
         };
         let can_be_remade = self.part(cluster).is_ok_and(|(_, lineage)| !lineage.steered);
-        self.upload(Destination::Results(&Object::Part { cluster, kind, part }, can_be_remade), body).await
+        let object = Object::Part { cluster, kind, part };
+        let to = || Destination::Results(&object, can_be_remade);
+        tokio::select! {
+            handed_in = crate::hooks::move_step(kind.as_str()).then(|()| self.upload(to(), body)) => return handed_in,
+            true = self.are_results_too_late(&stay.folder), if kind == Upload::Output && !can_be_remade => {}
+        }
+        self.upload(to(), || streams::output_without_results(stay.folder.clone())).await?;
+        Err(ErrorKind::Unavailable
+            .because("its `results` are left out, since the agent's notice was too short for them"))
+    }
+
+    /// Waits until the agent's notice is nearly over, and says whether a part's results would take the output's time.
+    async fn are_results_too_late(&self, folder: &Path) -> bool {
+        self.last_call.cancelled().await;
+        let files = WalkDir::new(folder.join(RESULTS_FOLDER)).into_iter().flatten();
+        let mut sizes = files.filter_map(|file| file.metadata().ok()).map(|file| file.len() + FILE_COST_BYTES);
+        let is_large = move || sizes.try_fold(MOST_LATE_BYTES, u64::checked_sub).is_none();
+        spawn_blocking(is_large).await.unwrap_or(true)
     }
 
     /// Puts an object in the object store, however long that takes. `body` gives the same `bytes` each time.

@@ -142,7 +142,7 @@ fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline) -> Flow 
         deadline.bound(|| turns.await_power_off(books, slot))?;
         let plan = books.world.plan.clone();
         let spec = &books.world.machine(slot).clone();
-        let folder = books.output.folder.join("results").join(&spec.name);
+        let folder = books.output.folder.join(super::RESULTS_FOLDER).join(&spec.name);
         let mut results = Results::new(folder.clone());
         for path in &spec.results {
             books.log.flush()?;

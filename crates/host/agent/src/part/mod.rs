@@ -47,6 +47,9 @@ use peering::Peering;
 use turns::Turns;
 use upkeep::Upkeep;
 
+/// The folder of a part's that has its members' `results`.
+pub(crate) const RESULTS_FOLDER: &str = "results";
+
 pub(crate) struct PartRunner {
     host: Host,
     books: Books,

@@ -1,4 +1,4 @@
-//! Chunks of uploads, from agent to agent. Each has a stream of its own, whose greeting names it in place of a cluster.
+//! Chunks of uploads and snapshots, from agent to agent. Each has a stream of its own, whose greeting names it in place of a cluster.
 
 use super::{
     Network,
@@ -55,7 +55,8 @@ impl Network {
     }
 
     pub(super) fn serve_chunk(&self, id: u64, bytes: Range<u64>, stream: Stream) {
-        let Some(file) = self.offers().lock().get(&id).and_then(Weak::upgrade) else { return };
+        let file = self.offers().lock().get(&id).and_then(Weak::upgrade);
+        let Some(file) = file.filter(|_| !crate::hooks::refuses_chunks()) else { return };
         let serve = move || {
             let mut stream = stream.into_blocking(patience(1))?;
             by_buffer(bytes, |buffer, at| {

@@ -75,7 +75,8 @@ impl Leader {
 
     /// Takes in that a cluster is failing for want of a host, in case somebody waits for the drain of any of its hosts.
     pub(super) fn count_unmoved(&self, farm: &mut Farm, id: ClusterId) {
-        let is_news = |it: &&mut Cluster| it.loss.is_none() && !it.is_trunk() && !it.moves.is_unmoved;
+        let is_news =
+            |it: &&mut Cluster| it.loss.is_none() && !it.is_trunk() && it.audit.is_none() && !it.moves.is_unmoved;
         let Some(cluster) = farm.clusters.get_mut(&id).filter(is_news) else { return };
         cluster.moves.is_unmoved = true;
         for part in cluster.parts.iter().filter(|part| !matches!(part.standing, Standing::Held(PartState::Ended(..)))) {
@@ -169,7 +170,9 @@ impl Leader {
     }
 
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
-        self.examine(farm, id, Self::end_examined);
+        if !self.end_audit(farm, id) {
+            self.examine(farm, id, Self::end_examined);
+        }
     }
 
     fn end_examined(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
@@ -283,7 +286,10 @@ impl Leader {
         match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
             None => return,
             Some(_) if farm.clusters[&id].life == Life::Wanted => self.retire(farm, id, Vec::new()),
-            Some(Origin::Batch { batch, slot }) => Batches::of(self).keep_verdicts(farm, &batch, slot, id, ending),
+            Some(Origin::Batch { batch, slot }) => {
+                self.offer_for_audit(farm, id, &ending.record);
+                Batches::of(self).keep_verdicts(farm, &batch, slot, id, ending);
+            }
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = crate::farm::date().as_secs();
                 farm.ended.insert(id, ended_at_s);

@@ -221,7 +221,9 @@ impl<'a> Inspector<'a> {
                 farm.clusters.modify(id, |cluster| self.leader.note_reading(id, cluster, cluster.reached));
             }
             let seen = |id: &ClusterId| Some(*id).zip(farm.team_of(*id).filter(|team| who.sees(team)));
-            let live = farm.clusters.keys().filter_map(seen).map(|(id, team)| {
+            let live =
+                farm.clusters.iter().filter(|(_, cluster)| cluster.audit.is_none()).filter_map(|(id, _)| seen(id));
+            let live = live.map(|(id, team)| {
                 // A farm that can only be read has no link to any host.
                 if self.leader.journal.check_writable().is_err() {
                     return unreadable((id, team));

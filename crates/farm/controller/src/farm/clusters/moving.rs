@@ -4,7 +4,7 @@
 //! |---|---|
 //! | The new hosts prepare their parts, and each new pair of hosts is seen to connect. | Nothing has changed. |
 //! | Calls wait at a [`Gate`]. Every part is fenced at one reading. | The old parts go on. |
-//! | Each old host takes a snapshot. Each new one restores it as the leader relays it, and fences that too. | The old parts go on. |
+//! | Each old host takes a snapshot. Each new one fetches and restores it, and fences that too. | The old parts go on. |
 //! | The record names the new hosts and a new [`Placement`]. | The record decides. |
 //! | Once that is durable, agents are told the placement, and the parts that it has go on. | The next leader tells them. |
 //!
@@ -16,7 +16,7 @@ use crate::farm::{
     state::{Cluster, Drain, Gate},
     streams,
 };
-use futures_util::{TryFutureExt, future::try_join_all};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all};
 use itertools::Itertools;
 use lockstep_api::{
     ByteStream, ClusterId, Error, ErrorKind, Result,
@@ -292,6 +292,8 @@ impl Leader {
             let call = old.map(|old| farm.call_host(&old.host, id, request));
             async { call.ok_or_else(|| ErrorKind::Conflict.because("the move has been given up"))?.await }
         };
-        streams::open_by(self, lockstep_api::Team::OPERATOR, Target::Departure, call).await.map(streams::bytes_of)
+        let departure = streams::open_by(self, lockstep_api::Team::OPERATOR, Target::Departure, call).await?;
+        let carried = self.objects().carried.clone();
+        Ok(streams::bytes_of(departure).inspect_ok(move |bytes| _ = carried.inc_by(bytes.len() as u64)).boxed())
     }
 }

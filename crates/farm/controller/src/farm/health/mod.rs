@@ -1,5 +1,6 @@
 //! Closing and opening hosts, as [`Health`] decides, and having the work of those that are closed done elsewhere.
 
+mod audits;
 mod runs;
 mod survey;
 
@@ -101,8 +102,8 @@ impl Leader {
                 Some(why) => {
                     tracing::warn!(host = name, why, "host closed");
                     self.controller.metrics.hosts_closed.inc();
-                    // A stored trunk says which files it saw, but not which host timed it.
-                    if findings.last().is_some_and(|finding| finding.flaw == Flaw::Slow) {
+                    // A stored trunk says which files it saw, but not which host computed and timed it.
+                    if findings.last().is_some_and(|finding| !matches!(finding.flaw, Flaw::Lacks(_))) {
                         self.distrust_stored_trunks();
                     }
                     self.clear_host(farm, &name, &format!("host {name} {why}"));

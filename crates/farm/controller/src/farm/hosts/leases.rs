@@ -61,7 +61,7 @@ impl Hosts<'_> {
         });
         for (name, liveness) in lost {
             self.lose_host(farm, &name, why_lost(&liveness));
-            self.lose_parts(farm, &name, |cluster| why_it_waits_no_longer(cluster, &liveness));
+            self.lose_parts(farm, &name, |_, cluster| why_it_waits_no_longer(cluster, &liveness));
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod fake;
 mod inbox;
 mod knocking;
 pub mod leases;
+mod left;
 mod misplaced;
 pub mod stuck;
 
@@ -21,10 +22,12 @@ use lockstep_api::{
 };
 use lockstep_liveness::{Event, HostLiveness};
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     net::SocketAddr,
     sync::Arc,
 };
+
+const RESTARTED: &str = "its agent started again";
 
 impl Farm {
     fn hang_up(&mut self, link: &Arc<Link>) {
@@ -89,9 +92,14 @@ impl<'a> Hosts<'a> {
                 farm.hosts.get_mut(&name).into_iter().for_each(|old| old.liveness.take(asked));
                 return Err(ErrorKind::Conflict.because(format!("process {pid} at {address} is already named {name}")));
             }
-            let why = "its agent started again";
-            self.lose_host(farm, &name, why);
-            self.lose_parts(farm, &name, |_| Some(why.to_owned()));
+            // After a reboot, files may have lost any of their writes. A release that stored no build left no records.
+            let (is_same_boot, is_earlier) = (old.record.agent.home == agent.home, old.record.agent.build.is_empty());
+            let is_of_use =
+                |state: &PartState| matches!(*state, PartState::Left { has_record } if has_record || is_earlier);
+            let left = parts.iter().filter(|(_, state)| is_same_boot && is_of_use(state)).map(|(id, _)| *id);
+            let left = HashSet::<_>::from_iter(left.filter(|id| farm.wanted_part(*id, &name).is_some()));
+            self.lose_host(farm, &name, RESTARTED);
+            self.lose_parts(farm, &name, |id, _| (!left.contains(&id)).then(|| RESTARTED.to_owned()));
         }
         let mut old = farm.hosts.get_mut(&name);
         old.iter_mut().for_each(|old| old.unlink());
@@ -129,6 +137,7 @@ impl<'a> Hosts<'a> {
                     let reason = format!("host {name} was not running the cluster after {what}");
                     self.lose_part(farm, id, &name, Loss::new(cause, reason));
                 }
+                Some(PartState::Left { .. }) => self.take_left(farm, &name, id),
                 Some(state) => {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
                         link.send(ToAgent::Abort(id));
@@ -187,6 +196,7 @@ impl<'a> Hosts<'a> {
         let parts = std::mem::take(&mut load.parts);
         farm.warmth.hear(name, std::mem::take(&mut load.trunks));
         farm.evidence.modules.extend(std::mem::take(&mut load.modules));
+        host.cpu_share.hear(load.cpu_time, tokio::time::Instant::now());
         host.load = load;
         let draining = farm.hosts[name].record.draining || farm.hosts[name].flaw.is_some();
         if let Ok(link) = farm.link(name) {
@@ -222,9 +232,9 @@ impl<'a> Hosts<'a> {
 
     /// Fences a lost host's part of each cluster for which there is a reason. It no longer counts, and the host is told to
     /// remove it if it comes back.
-    fn lose_parts(self, farm: &mut Farm, name: &str, why: impl Fn(&Cluster) -> Option<String>) {
+    fn lose_parts(self, farm: &mut Farm, name: &str, why: impl Fn(ClusterId, &Cluster) -> Option<String>) {
         let held = farm.clusters.on(name).filter(|(_, cluster)| cluster.part_on(name).is_some_and(|it| !it.is_over()));
-        for (id, why) in Vec::from_iter(held.filter_map(|(id, cluster)| Some((id, why(cluster)?)))) {
+        for (id, why) in Vec::from_iter(held.filter_map(|(id, cluster)| Some((id, why(id, cluster)?)))) {
             self.lose_part(farm, id, name, Loss::new(Cause::LostHost, format!("host {name} was lost: {why}")));
         }
     }
@@ -295,7 +305,11 @@ impl<'a> Hosts<'a> {
             let (waiting_for, unmoved) = (farm.why_occupied(&name), host.record.drain.unmoved);
             api::Host {
                 closed_because: host.ailment(),
-                doubt: farm.health.why_doubted(&name).map(str::to_owned),
+                doubt: farm
+                    .health
+                    .why_doubted(&name)
+                    .map(str::to_owned)
+                    .or_else(|| farm.evidence.starved.get(&name).cloned()),
                 speed: Some(host.load.speed).filter(|speed| *speed > 0),
                 build: Some(host.record.agent.build.clone()).filter(|build| !build.is_empty()),
                 name,

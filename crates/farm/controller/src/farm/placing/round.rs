@@ -270,8 +270,8 @@ impl<'a> Round<'a> {
         let choices: [&dyn Fn(&str) -> bool; 2] =
             [&|host| !booting.contains(host) && farm.warmth.is_warm(host, prefix), &|host| !booting.contains(host)];
         let placed = [copy, boot].into_iter().zip(choices).find_map(|(demand, is_chosen)| {
-            let hosts =
-                self.plan.try_place(&job.episode, demand, size, |host| queue.is_fit(job, host) && is_chosen(host));
+            let is_good = |host: &str| queue.is_fit(job, host) && !farm.evidence.starved.contains_key(host);
+            let hosts = self.plan.try_place(&job.episode, demand, size, |host| is_good(host) && is_chosen(host));
             Some((hosts?, demand))
         });
         placed.map(|(hosts, demand)| self.boot(batch, root, hosts, demand, false)).is_some()
@@ -302,11 +302,16 @@ impl<'a> Round<'a> {
         // Once some part has no host left that has not refused it, the next refusal is its verdict.
         let last_resort = lacks_hosts && arranged.is_none();
         let is_proven = |host: &str| fitness.is_proven(host);
-        let is_best = |host: &str| is_fit(host) && !suspects.contains(host) && !open.refused.contains(host);
+        let starved = &farm.evidence.starved;
+        let is_best = |host: &str| {
+            is_fit(host) && !suspects.contains(host) && !open.refused.contains(host) && !starved.contains_key(host)
+        };
+        let are_all_best =
+            !fitness.has_refusals() && suspects.is_empty() && open.refused.is_empty() && starved.is_empty();
         let choices: [Allowed; 2] = match lacks_hosts {
             true if last_resort => [Some(&is_proven), None],
             true => [Some(&is_arranged); 2],
-            false if !fitness.has_refusals() && suspects.is_empty() && open.refused.is_empty() => [None; 2],
+            false if are_all_best => [None; 2],
             false => [Some(&is_best), Some(&is_fit)],
         };
         let hosts = match plan.place_or_keep(&job.episode, demand, size, choices[0]) {
@@ -354,6 +359,7 @@ impl<'a> Round<'a> {
         let is_free = |host: &str| {
             queue.is_fit(&open.job, host)
                 && !open.refused.contains(host)
+                && !farm.evidence.starved.contains_key(host)
                 && !taken.contains(&farm.hosts[host].record.agent.machine)
         };
         let (demand, size) = farm.needs_of(open);

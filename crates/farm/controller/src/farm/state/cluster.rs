@@ -10,6 +10,7 @@ use lockstep_episode::{Episode, PlanNs};
 use lockstep_placing::{Demand, Kind};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Instant};
+use tokio::sync::oneshot;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,6 +114,8 @@ pub struct Cluster {
     pub lookups: Vec<(String, lockstep_record::Lookups)>,
     /// For its report: what was in doubt about its hosts as it ended.
     pub host_notices: Vec<String>,
+    /// Set if it replays a run only to check a host. It takes the record.
+    pub audit: Option<oneshot::Sender<Record>>,
     pub owner: Option<Owner>,
     /// Why it is to end now, with the output that it has.
     pub cut_off: Option<String>,
@@ -152,6 +155,7 @@ impl Cluster {
             loss: None,
             lookups: Vec::new(),
             host_notices: Vec::new(),
+            audit: None,
             owner: None,
             cut_off: None,
             inherited: false,
@@ -188,6 +192,14 @@ impl Cluster {
 
     pub fn can_move(&self) -> bool {
         self.loss.is_none() && self.is_alive()
+    }
+
+    /// An audit is of use only on the host that it was given.
+    pub fn may_try_to_move(&self) -> bool {
+        self.can_move()
+            && self.audit.is_none()
+            && self.moves.targets.is_empty()
+            && self.moves.setback.as_ref().is_none_or(|(_, until)| *until <= tokio::time::Instant::now())
     }
 
     pub fn hosts(&self) -> Vec<String> {

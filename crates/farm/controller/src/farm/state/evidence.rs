@@ -20,6 +20,8 @@ pub struct Evidence {
     since: Option<Instant>,
     /// The hosts that others are much faster than.
     pub slow: BTreeMap<String, Ruling>,
+    /// The hosts that give their guests far less CPU than others do, and how little.
+    pub starved: BTreeMap<String, String>,
     pub heard_hosts: usize,
     /// The Python modules that guests have imported from any host.
     pub modules: BTreeSet<String>,

@@ -63,6 +63,7 @@ pub struct Farm {
     pub lease_tick_began: Option<tokio::time::Instant>,
     pub health: super::Health,
     pub evidence: super::evidence::Evidence,
+    pub audits: super::Audits,
     pub demands: lockstep_placing::Demands,
     pub warmth: Warmth,
     /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].

@@ -1,12 +1,12 @@
 //! Which hosts are closed, going by evidence about the hosts. No run's outcome is ever heard of here.
 //!
 //! A host is closed once most of the farm's hosts have a file that one of its runs looked for in vain, or are over three
-//! times as fast. With fewer on their side nobody can know which is right, so the host stays open and its verdicts say so.
+//! times as fast, or once its replays are unlike those of all others that are asked. With fewer on their side nobody can know which is right, so the host stays open and its verdicts say so.
 
 #[cfg(test)]
 mod tests;
 
-use lockstep_api::Report;
+use lockstep_api::{ClusterId, Report};
 use lockstep_record::module_folder;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +24,10 @@ const MOST_FINDINGS: usize = 16;
 pub enum Flaw {
     Lacks(String),
     Slow,
+    /// Its replays of this run were unlike those of all other hosts.
+    Miscomputes(ClusterId),
+    /// No other host could repeat this run of its. That closes no host.
+    Unrepeated(ClusterId),
 }
 
 /// A host that is not lost.
@@ -69,6 +73,8 @@ impl Poll {
             Flaw::Lacks(path) if better == hosts => format!("lacked {}, which all hosts have now", shortened(path)),
             Flaw::Lacks(path) => format!("lacks {}, unlike {better} of the {hosts} hosts", shortened(path)),
             Flaw::Slow => format!("has under a third of the speed of {better} of the {hosts} hosts"),
+            Flaw::Miscomputes(run) => format!("computes other results than {better} other hosts, in replays of {run}"),
+            Flaw::Unrepeated(_) => format!("computed something else than {better} other hosts that replayed this run"),
         }
     }
 }
@@ -100,6 +106,8 @@ impl Finding {
             Flaw::Lacks(path) if module_folder(path).is_some() => true,
             // Otherwise as many hosts were asked for all that the run lacked.
             Flaw::Lacks(_) => report.compared_hosts < self.hosts || !report.host_notices.is_empty(),
+            Flaw::Miscomputes(_) => true,
+            Flaw::Unrepeated(run) => report.id == Some(*run),
             Flaw::Slow => {
                 ended_at_s + UNNOTICED_S >= self.at_s
                     || report.host_speeds.get(host).is_some_and(|speed| *speed < 2 * self.speed)
@@ -146,7 +154,7 @@ impl Health {
         let all = closed.chain(self.doubts.iter().map(|(host, (flaw, _))| (host, flaw)));
         let lack = |(host, flaw): (&String, &Flaw)| match flaw {
             Flaw::Lacks(path) => Some((host.clone(), path.clone())),
-            Flaw::Slow => None,
+            _ => None,
         };
         all.filter_map(lack).collect()
     }
@@ -200,21 +208,58 @@ impl Health {
         }
         let Some(own) = peers.iter().find(|peer| poll.better > 0 && peer.name == host) else { return Ruling::Sound };
         let why = poll.describe(&flaw);
-        // Each host may lack something else, and a farm that has closed them all is of no use.
-        let closed = || peers.iter().filter(|peer| self.why_closed(peer.name).is_some()).count();
-        if !poll.condemns() || 2 * (closed() + 1) >= peers.len() {
+        if !poll.condemns() || !self.may_close_another(peers) {
             if 2 * poll.better >= poll.hosts {
                 self.doubts.insert(host.to_owned(), (flaw, why.clone()));
             }
             return Ruling::Doubted(why);
         }
-        let findings = self.findings.entry(host.to_owned()).or_default();
         let (speed, hosts) = (own.speed, peers.len());
-        findings.push(Finding { flaw, why: why.clone(), at_s: now_s, speed, hosts, is_over: false });
-        findings.drain(..findings.len().saturating_sub(MOST_FINDINGS));
-        self.doubts.remove(host);
-        self.changed.insert(host.to_owned());
+        self.add(host, Finding { flaw, why: why.clone(), at_s: now_s, speed, hosts, is_over: false });
         Ruling::Closed(why)
+    }
+
+    /// Each host may lack something else, and a farm that has closed them all is of no use.
+    fn may_close_another(&self, peers: &[Peer]) -> bool {
+        2 * (peers.iter().filter(|peer| self.why_closed(peer.name).is_some()).count() + 1) < peers.len()
+    }
+
+    /// Those that close no host come first, and so are the first to go.
+    fn add(&mut self, host: &str, finding: Finding) {
+        let findings = self.findings.entry(host.to_owned()).or_default();
+        if finding.is_over {
+            findings.insert(findings.partition_point(|it| matches!(it.flaw, Flaw::Unrepeated(_))), finding);
+        } else {
+            findings.push(finding);
+            self.doubts.remove(host);
+        }
+        findings.drain(..findings.len().saturating_sub(MOST_FINDINGS));
+        self.changed.insert(host.to_owned());
+    }
+
+    /// Closes a host whose replays of a run were always unlike those of so many others, and says whether it is closed for that.
+    pub fn convict(&mut self, peers: &[Peer], host: &str, run: ClusterId, others: usize, now_s: u64) -> bool {
+        let (flaw, hosts) = (Flaw::Miscomputes(run), peers.len());
+        let why = Poll { hosts, better: others, alike: 0 }.describe(&flaw);
+        match self.why_closed(host) {
+            Some(Finding { flaw: Flaw::Miscomputes(_), .. }) => return true,
+            // This finding outlasts any other.
+            Some(_) => self.reopen(host),
+            None if self.may_close_another(peers) => {}
+            None => {
+                self.doubts.insert(host.to_owned(), (flaw, why));
+                return false;
+            }
+        }
+        self.add(host, Finding { flaw, why, at_s: now_s, speed: 0, hosts, is_over: false });
+        true
+    }
+
+    /// Has a verdict say that so many other hosts could not repeat its run.
+    pub fn note_unrepeated(&mut self, host: &str, run: ClusterId, others: usize, now_s: u64) {
+        let (flaw, hosts) = (Flaw::Unrepeated(run), others + 1);
+        let why = Poll { hosts, better: others, alike: 0 }.describe(&flaw);
+        self.add(host, Finding { flaw, why, at_s: now_s, speed: 0, hosts, is_over: true });
     }
 
     /// Set if most hosts have a file, with what is then said of any host that lacks it.
@@ -247,8 +292,14 @@ impl Health {
     /// Tells in a report of what was found out about its hosts after its verdict.
     pub fn add_notices(&self, report: &mut Report) {
         let later = |host: &String| {
-            let finding = self.findings.get(host)?.iter().find(|finding| finding.bears_on(host, report))?;
-            Some(format!("host {host} was closed after this verdict, since it {}", finding.why))
+            let finding = self.findings.get(host)?.iter().filter(|finding| finding.bears_on(host, report));
+            let finding = finding.min_by_key(|finding| matches!(finding.flaw, Flaw::Unrepeated(_)))?;
+            Some(match finding.flaw {
+                Flaw::Unrepeated(_) => {
+                    format!("host {host} {}; it may have erred, or the run cannot be replayed", finding.why)
+                }
+                _ => format!("host {host} was closed after this verdict, since it {}", finding.why),
+            })
         };
         let notices = Vec::from_iter(BTreeSet::from_iter(report.hosts.values()).into_iter().filter_map(later));
         report.host_notices.extend(notices);

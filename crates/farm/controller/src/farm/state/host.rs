@@ -1,6 +1,6 @@
 //! What the leader knows of one agent.
 
-use super::{crowding::Crowding, link::Link, moves::Drain};
+use super::{crowding::Crowding, link::Link, moves::Drain, starvation::CpuShare};
 use crate::store::Write;
 use lockstep_api::{
     self as api, HostState,
@@ -33,6 +33,7 @@ pub struct Host {
     /// Its last report, without the parts and the trunks.
     pub load: Load,
     pub crowding: Crowding,
+    pub cpu_share: CpuShare,
     /// Why [`Health`](super::Health) has closed it.
     pub flaw: Option<String>,
 }
@@ -43,8 +44,8 @@ pub fn host_key(name: &str) -> String {
 
 impl Host {
     pub fn new(record: HostRecord) -> Self {
-        let (liveness, load, crowding) = Default::default();
-        Self { record, link: None, liveness, load, crowding, flaw: None }
+        let (liveness, load, crowding, cpu_share) = Default::default();
+        Self { record, link: None, liveness, load, crowding, cpu_share, flaw: None }
     }
 
     pub fn save(&self) -> [Write; 1] {

@@ -1,6 +1,7 @@
 //! All that is behind the leader's lock. Nothing here waits, or knows of the leader or its stores.
 
 mod agenda;
+mod audits;
 mod backoff;
 mod batch;
 mod cluster;
@@ -23,6 +24,7 @@ mod record;
 mod replica;
 mod shared_read;
 mod shortage;
+mod starvation;
 mod status;
 mod table;
 mod totals;
@@ -32,6 +34,7 @@ mod uncommitted;
 mod verdict;
 mod warmth;
 
+pub use audits::{Audit, Audits, odd_one_out};
 pub use backoff::Backoff;
 pub use batch::{
     BATCH_FOLDER, Batch, BatchRecord, CANCELLED, MAX_FINGERPRINTS, batch_key, missing_upload, unknown_batch, uploads_of,
@@ -57,6 +60,7 @@ pub use record::{
 };
 pub use replica::{Activity, Recording, Replica};
 pub use shared_read::STATUS_RETRY_GAP;
+pub use starvation::starved;
 pub use totals::Totals;
 #[cfg(test)]
 pub use tracked::USES;

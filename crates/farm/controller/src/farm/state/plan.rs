@@ -148,6 +148,12 @@ impl Plan {
         self.room.try_take(demand, shape, Some(&|host| allowed(&self.names[host]))).map(|hosts| self.names_of(hosts))
     }
 
+    /// The same for a cluster that is to have one host.
+    pub fn try_place_alone(&mut self, demand: Demand, size: Size, allowed: impl Fn(&str) -> bool) -> Option<String> {
+        let hosts = self.room.try_take(demand, (size, 1), Some(&|host| allowed(&self.names[host])))?;
+        self.names_of(hosts).pop()
+    }
+
     /// Chooses a host for a part that is moving. It cannot wait for a core, so if none is free, one is drawn by lot.
     /// Those that are `shunned` come after all others, in that order.
     pub fn place_part(&mut self, part: MovingPart, shunned: &[String]) -> Option<String> {

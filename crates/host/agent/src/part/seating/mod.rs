@@ -12,6 +12,7 @@ use crate::{
     hooks,
 };
 use lanes::{Advice, Lanes};
+use lockstep_api::link::CpuTime;
 use lockstep_device::MAX_LANES;
 use lockstep_episode::Computing;
 use std::{io, mem, sync::Arc, time::Duration};
@@ -22,6 +23,8 @@ const HANDOFF_NS: u64 = 10_000;
 const SLOW_HANDOFF_NS: u64 = 200_000;
 /// How often a part asks whether another wants a core that it has borrowed.
 const ASK_EVERY_NS: u64 = 2_000_000;
+/// A part adds to the host's count of CPU time in steps of this much.
+const COUNT_EVERY_NS: u64 = 20_000_000;
 
 pub struct Seating {
     host: Host,
@@ -32,6 +35,8 @@ pub struct Seating {
     /// Given up while the cluster is paused.
     claim: Option<CoreClaim>,
     waited_ns: u64,
+    /// What the host has not been told of yet.
+    cpu_time: CpuTime,
     /// How long the part had been idle at the last review.
     idle: Duration,
     /// Only free computing has lanes. Charges and the budgets for splits are measured, so they would depend on the host's idle cores.
@@ -41,6 +46,12 @@ pub struct Seating {
     borrowed: Vec<BorrowedCore>,
     asked_real_ns: u64,
     survey: Survey,
+}
+
+impl Drop for Seating {
+    fn drop(&mut self) {
+        self.count_cpu_time();
+    }
 }
 
 impl Seating {
@@ -53,6 +64,7 @@ impl Seating {
             urgency: Urgency::default(),
             claim: Some(claim),
             waited_ns: 0,
+            cpu_time: CpuTime::default(),
             idle: Duration::ZERO,
             computing,
             lanes: Lanes::default(),
@@ -131,6 +143,11 @@ impl Seating {
     pub fn after_window(&mut self, slots: &[Slot], works: &[Work], took_ns: u64) -> io::Result<()> {
         let needed_ns = |work: &Work| work.turns.saturating_mul(HANDOFF_NS).saturating_add(work.used_ns);
         let waited_ns = works.iter().map(needed_ns).fold(took_ns, u64::saturating_sub);
+        self.cpu_time.wanted_ns += took_ns;
+        self.cpu_time.had_ns += took_ns - waited_ns;
+        if self.cpu_time.wanted_ns >= COUNT_EVERY_NS {
+            self.count_cpu_time();
+        }
         if waited_ns > SLOW_HANDOFF_NS && !self.lanes.are_several() {
             self.waited_ns += waited_ns;
         }
@@ -140,6 +157,12 @@ impl Seating {
             Advice::Spread(count) if self.may_borrow() => self.spread(slots, count),
             _ => Ok(()),
         }
+    }
+
+    fn count_cpu_time(&mut self) {
+        let CpuTime { wanted_ns, had_ns } = mem::take(&mut self.cpu_time);
+        let (wanted_ns, all) = (wanted_ns + hooks::starve(wanted_ns), &mut *self.host.0.cpu_time.lock());
+        (all.wanted_ns, all.had_ns) = (all.wanted_ns + wanted_ns, all.had_ns + had_ns);
     }
 
     /// Idle cores go to the parts that other episodes wait for, if there are any.

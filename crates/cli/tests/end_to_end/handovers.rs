@@ -1,0 +1,94 @@
+//! Nodes that are stopped in any order: a leader hands over, and the next agent hands in what the last one left.
+
+use crate::support::{eventually, nodes::*};
+use rustix::process::Signal;
+use serde_json::Value;
+
+const WRITER: &str = "limit = '3000d'\n[[member]]\nname = 'm'\nresults = ['/left']\n\
+                      command = ['sh', '-c', 'echo kept > /left; echo said; while sleep 1h; do :; done']\n";
+
+#[test]
+fn a_leader_that_is_told_to_stop_resigns_and_its_clusters_go_on() {
+    let nodes = Nodes::new(2);
+    let mut controllers = [0, 1].map(|index| nodes.controller(index, &["--objects", "objects"]));
+    let _agent = nodes.agent("a", 1);
+    let (id, leader) = (nodes.start(WRITER), nodes.leader(&[0, 1]));
+    // The other cannot claim the log, so that ends with the leader's last entry.
+    controllers[1 - leader].signal(Signal::STOP);
+    controllers[leader].signal(Signal::TERM);
+    assert!(controllers[leader].0.wait().unwrap().success());
+    assert_eq!(nodes.shell("grep -rlaF '\"resigns\":true' objects/state | wc -l").trim(), "1");
+    controllers[1 - leader].signal(Signal::CONT);
+    nodes.leader(&[1 - leader]);
+    assert_eq!(nodes.status(&id)["state"], "running");
+}
+
+#[test]
+fn an_agent_that_stops_with_no_leader_leaves_output_and_results_to_the_next() {
+    let mut nodes = Nodes::new(1);
+    nodes.set_env("LOCKSTEP_NOTICE", "1h");
+    let controller = nodes.controller(0, &["--data", "data"]);
+    let mut agent = nodes.agent("a", 2);
+    let ids = [(); 2].map(|()| nodes.write("e.toml", WRITER).lockstep(&["start", "e.toml", "--until", "1m"]).ok());
+    nodes.lockstep(&["resume", &ids[0]]).ok();
+    nodes.submit("queued", &napper("long", 9999.0, 0), &[]);
+    nodes.await_host("a", "clusters", 3);
+    drop(controller);
+    agent.signal(Signal::TERM);
+    assert!(agent.0.wait().unwrap().success());
+
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    nodes.set_env("LOCKSTEP_NOTICE", "0s");
+    let _agent = nodes.agent("a", 2);
+    for id in ids {
+        nodes.lockstep(&["wait", &id]);
+        let report = nodes.lockstep(&["collect", &id, "--out", &id, "--json"]).exits(3);
+        let report: Value = serde_json::from_str(&report.stdout).unwrap();
+        assert_eq!(report["reason"], "host a was lost: its agent started again");
+        assert_eq!(nodes.read(&format!("{}/results/m/left", report["folder"].as_str().unwrap())), "kept\n");
+        assert_eq!(nodes.lockstep(&["logs", &id]).ok().matches("said").count(), 1);
+    }
+    let folders = || std::fs::read_dir(nodes.parts_folder("a")).unwrap().count();
+    eventually("only the batch's next attempt has a folder", || (folders() == 1).then_some(()));
+}
+
+#[test]
+fn a_snapshot_goes_from_agent_to_agent_or_else_through_the_leader() {
+    const BYTES: f64 = 20e6;
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let _a = nodes.machine("a", 1);
+    let large = WRITER.replace("echo kept", &format!("head -c {BYTES} /dev/urandom"));
+    let id = nodes.write("e.toml", large).lockstep(&["start", "e.toml", "--until", "1m"]).ok();
+    let sum = || nodes.lockstep(&["exec", &id, "m", "--", "md5sum", "/left"]).ok();
+    let (_b, before) = (nodes.machine("b", 1), sum());
+    let carried_in_drain_of = |host| {
+        let carried = nodes.metric(0, "lockstep_carried_bytes_total");
+        nodes.lockstep(&["drain", host, "--wait"]).ok();
+        nodes.lockstep(&["drain", host, "--undo"]).ok();
+        nodes.metric(0, "lockstep_carried_bytes_total") - carried
+    };
+    assert!(carried_in_drain_of("a") < BYTES / 20.0);
+    nodes.write("b.refuses", "");
+    assert!(carried_in_drain_of("b") > BYTES);
+    assert!(nodes.status(&id)["members"]["m"]["host"] == "a" && sum() == before);
+}
+
+#[test]
+fn results_that_a_notice_is_too_short_for_do_not_take_the_output_with_them() {
+    let mut nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    nodes.write("output", "");
+    nodes.set_env("LOCKSTEP_MOVE_STEPS", ".");
+    nodes.set_env("LOCKSTEP_NOTICE", "20s");
+    let mut agent = nodes.agent("a", 1);
+    let large = WRITER.replace("echo kept", "head -c 5000000 /dev/urandom");
+    let id = nodes.write("e.toml", large).lockstep(&["start", "e.toml", "--until", "1m"]).ok();
+    agent.signal(Signal::TERM);
+    assert!(agent.0.wait().unwrap().success());
+    let report = nodes.lockstep(&["collect", &id, "--out", "out", "--json"]).exits(3);
+    let report: Value = serde_json::from_str(&report.stdout).unwrap();
+    assert!(nodes.lockstep(&["logs", &id]).ok().contains("said"));
+    assert!(!nodes.path(report["folder"].as_str().unwrap()).join("results").exists());
+    assert!(report["notices"].to_string().contains("its `results` are left out"), "{report}");
+}

@@ -1,0 +1,68 @@
+//! What an agent with no leader leaves to the next in its folder, as in an upgrade. The leader then has each cluster's
+//! files handed in or deleted.
+
+use super::{
+    Node,
+    leaving::HANDING_IN,
+    parts::{Held, ended},
+};
+use crate::{Command, State};
+use futures_util::future::join_all;
+use lockstep_api::{
+    Cause, ClusterId, Record, Result,
+    link::{PartState, Upload},
+};
+use lockstep_record::recording::replace;
+use std::{fs, sync::Arc};
+use tokio::time::timeout;
+
+/// In a part's folder, as JSON, which a later build can read. The number is the version of its format.
+pub const RECORD_FILE: &str = ".record-1";
+
+impl Node {
+    /// Ends callers' clusters, so that their folders have all their output, their results and their records.
+    pub(super) async fn leave_callers_clusters(&self) {
+        let leave = async |id| {
+            let ((part, lineage), stay) = (self.part(id).ok().filter(|(_, it)| it.steered)?, self.stay(id).ok()?);
+            let mut state = part.state();
+            let has_ended = async { state.wait_for(|state| matches!(state, State::Ended(_))).await.is_ok() };
+            let reason = format!("the agent of host {} was stopped", self.agent.name);
+            // Only the first part can end them all, and its agent may be stopping too.
+            if lineage.part == 0
+                && matches!(timeout(HANDING_IN, part.command(Command::CutOff { reason })).await, Ok(Ok(_)))
+            {
+                has_ended.await;
+            } else if timeout(HANDING_IN, has_ended).await.is_err() {
+                part.remove().await;
+            }
+            let State::Ended(record) = part.state().borrow().clone() else { return None };
+            replace(&stay.folder.join(RECORD_FILE), &serde_json::to_vec(&record).ok()?).ok()
+        };
+        join_all(self.parts_that(|state| !matches!(state, PartState::Ended(..))).into_iter().map(leave)).await;
+    }
+
+    pub(super) fn hold_what_was_left(&self) {
+        for &id in &self.data.left {
+            let mut held = Held::new(self.stays.begin(id), Arc::default());
+            held.state = PartState::Left { has_record: held.stay.folder.join(RECORD_FILE).exists() };
+            self.state.lock().parts.insert(id, held);
+        }
+    }
+
+    pub(super) fn hand_in_left(self: &Arc<Self>, id: ClusterId, part: u16, stand_in: Box<Record>) -> Result<()> {
+        let state = &mut *self.state.lock();
+        let stay = state.parts.get(&id).filter(|held| held.state.is_left()).ok_or_else(ended)?.stay.clone();
+        let (node, file) = (self.clone(), stay.folder.join(RECORD_FILE));
+        tokio::spawn(stay.over.clone().run_until_cancelled_owned(async move {
+            let own = fs::read(file).ok().and_then(|json| serde_json::from_slice(&json).ok());
+            let mut record: Box<Record> = own.unwrap_or(stand_in);
+            if let Err(error) = node.hand_in(id, part, Upload::Output).await {
+                let why = format!("host {} could not hand in the output: {error}", node.agent.name);
+                *record = Record::failed(Cause::HostFault, why);
+            }
+            node.state.lock().report(id, PartState::Ended(record, None));
+        }));
+        state.report(id, PartState::Uploading);
+        Ok(())
+    }
+}
