@@ -265,7 +265,7 @@ class Checker:
         self._apply(run_rules.free_runs_agree, batch["id"], batch, self.free_runs)
         for verdict in verdicts:
             report = verdict["report"]
-            if not run_rules.was_cancelled(batch, verdict):
+            if not run_rules.was_cancelled(batch, verdict) and not farm_rules.is_owned_up(report):
                 self.outcomes[report["name"], report["outcome"]] += 1
             if report["attempts"] == 1:
                 trunks[verdict["episode"], verdict["repeat"], report["seed"]].add(str(report["hosts"]))

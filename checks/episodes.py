@@ -289,6 +289,11 @@ class Episodes:
         scripts = {"helped": ("pass", helper), "unhelped": ("fail", f"if {helper}; then exit 1; fi")}
         return [self._plain(name, outcome, SHELL.format(script=script)) for name, (outcome, script) in scripts.items()]
 
+    def summed(self) -> Episode:
+        """It fails on a host that poses as wrong, which changes that variable."""
+        text = SHELL.format(script="test $((2 + 2 + MISCOMPUTES)) = 4") + 'env = { MISCOMPUTES = "0" }'
+        return self._plain("summed", "pass", text)
+
     def drawn(self) -> Episode:
         """It prints random bytes that name its boot."""
         return Episode(self._write("drawn", DRAWN), {"drawn.only": "pass"})

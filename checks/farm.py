@@ -15,6 +15,9 @@ HOST_FOLDER = Path("/usr/src")
 TOOLS = HOST_FOLDER / "tools"
 """It has the program `helper`. Each agent has its own copy, so that one can lack that."""
 SLOWNESS = "LOCKSTEP_SLOWNESS_FILE"
+STARVING = "LOCKSTEP_STARVING_FILE"
+MISCOMPUTING = "LOCKSTEP_MISCOMPUTING_FILE"
+"""With a build that has the tests' hooks, these three name the files by which an agent poses as sick."""
 OWN_FILES = {"/etc/passwd": b"service%d:x:999:999::/:/bin/false\n", "/etc/ld.so.cache": b"%d"}
 """Each agent's copy of these has this at its end, with its number, as on hosts that are installed otherwise."""
 NEW_FARM = time.strftime("--new-farm=%F")
@@ -49,7 +52,8 @@ class Farm:
         self.servers = [f"https://{node.address}:7480" for node in self.controllers]
 
         for node in self.controllers:
-            node.env = self.store.env
+            # More runs are replayed than usual, so that a host that computes wrongly is found within a round.
+            node.env = self.store.env | {"LOCKSTEP_AUDIT": "10"}
             node.command = [binary, "controller", f"--token={token}", f"--data={node.data}"]
             node.command += [f"--listen={node.address}:7480", NEW_FARM]
             if controllers == 1 and store == "folder":
@@ -61,7 +65,7 @@ class Farm:
                 node.install(path, ending % 10**index)
             shutil.copytree(TOOLS, node.own(TOOLS))
             node.cover(TOOLS)
-            node.env = {SLOWNESS: str(node.own(Path("slowness")).resolve())}
+            node.env = {hook: str(node.own(Path(hook)).resolve()) for hook in (SLOWNESS, STARVING, MISCOMPUTING)}
             node.command = [binary, "agent", f"--token={token}", f"--data={node.data}", f"--name={node.name}"]
             node.command += [f"--server={','.join(self.servers)}", "--cache=64KiB"]
             node.command += [f"--cores={cores}"] if cores else []

@@ -18,6 +18,10 @@ REFUSALS = {"emptied": "is missing or empty", "rolled-back": "has gone back", "f
 TAKEOVER_SECONDS = 6
 CUT_TAKEOVER_SECONDS = 10
 """A leader that is cut off only from its hosts still renews its lease. The manual gives about 8 s for that."""
+HANDOVER_SECONDS = 3
+"""A leader that is told to stop hands over within a second on idle cores. Its lease would last at least 3.5 s."""
+BLAMES = {"lacks": "lack", "has under a third": "slow-cpu", "compute": "miscompute"}
+"""The fault that a host must have had, for each thing that is said of it."""
 URL_SECONDS = 60
 
 
@@ -34,8 +38,9 @@ def one_verdict_each(batch: Batch) -> Iterator[str]:
 
 
 def as_delivered(verdict: Json) -> Json:
-    """Without the notices that its host was closed later. `only_sick_hosts_are_blamed` judges those."""
-    notices = [it for it in verdict["report"].get("host_notices", []) if " was closed after this verdict, " not in it]
+    """Without the notices of what was found out later. `only_sick_hosts_are_blamed` judges those."""
+    later = re.compile(" was closed after this verdict, | that replayed this run;")
+    notices = [it for it in verdict["report"].get("host_notices", []) if not later.search(it)]
     return verdict | {"report": verdict["report"] | {"host_notices": notices}}
 
 
@@ -43,8 +48,8 @@ def only_sick_hosts_are_blamed(batch: Batch, faults: list[Fault]) -> Iterator[st
     sick = {(fault["node"], fault["action"]) for fault in faults}
     reports = (verdict["report"] for reading in batch["readings"] for verdict in reading)
     for line in {line for report in reports for line in report["retries"] + report.get("host_notices", [])}:
-        blamed = re.search(r"host (\w+) (?:was closed after this verdict, since it )?(lacks|has under a third)", line)
-        if blamed and (blamed[1], "lack" if blamed[2] == "lacks" else "slow-cpu") not in sick:
+        blamed = re.search(rf"host (\w+) (?:was closed after this verdict, since it )?({'|'.join(BLAMES)})", line)
+        if blamed and (blamed[1], BLAMES[blamed[2]]) not in sick:
             yield f"{blamed[1]} had no such fault: {line}"
 
 
@@ -85,6 +90,12 @@ def stays_removed(removal: Removal) -> Iterator[str]:
             yield f"{path} got {answers}"
 
 
+def is_owned_up(report: Json) -> bool:
+    """A host that computes wrongly gives wrong verdicts until it is found out. Each must then say so."""
+    notice = f"host {report['hosts'].get('only')} was closed after this verdict, since it computes other results"
+    return report["name"] == "summed" and any(it.startswith(notice) for it in report.get("host_notices", []))
+
+
 def verdicts_are_right(batch: Batch) -> Iterator[str]:
     for verdict in last_verdicts(batch):
         report = verdict["report"]
@@ -93,7 +104,7 @@ def verdicts_are_right(batch: Batch) -> Iterator[str]:
         outcome = (
             "pass" if report["outcome"] == "untried" and verdict["cluster"] in batch["deeds"] else report["outcome"]
         )
-        if outcome == "cluster-failed" or expected not in (None, outcome):
+        if outcome == "cluster-failed" or (expected not in (None, outcome) and not is_owned_up(report)):
             yield (
                 f"{report['name']} in {verdict['cluster']} is {report['outcome']}, not {expected}: "
                 f"{report['reason']}; lost attempts: {report['retries']}"
@@ -131,7 +142,8 @@ def empty_place_stays_empty(entry: WrongStore | Takeover) -> Iterator[str]:
 
 
 def another_takes_over(takeover: Takeover) -> Iterator[str]:
-    if takeover["seconds"] >= (CUT_TAKEOVER_SECONDS if takeover["renews"] else TAKEOVER_SECONDS):
+    most = HANDOVER_SECONDS if takeover["action"] == "terminate" else TAKEOVER_SECONDS
+    if takeover["seconds"] >= (CUT_TAKEOVER_SECONDS if takeover["renews"] else most):
         yield f"no other controller led within {takeover['seconds']:.1f} s of a {takeover['action']}"
 
 

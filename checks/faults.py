@@ -40,7 +40,7 @@ class Kind(NamedTuple):
     """No other fault strikes these meanwhile."""
 
 
-def possible_faults(farm: Farm, with_long: bool) -> list[Kind]:
+def possible_faults(farm: Farm, with_sickness: bool) -> list[Kind]:
     """The first agent and the first of several controllers are never killed, so that their leaks add up."""
     agents, controllers, buckets = ([it.name for it in of] for of in (farm.agents, farm.controllers, farm.store.nodes))
     kinds = [Kind(action, names) for names in (agents, controllers, buckets) for action in ("pause", "cut")]
@@ -55,10 +55,12 @@ def possible_faults(farm: Farm, with_long: bool) -> list[Kind]:
     if len(controllers) == 1:
         kinds.append(Kind("kill", controllers))
     else:
-        kinds += [Kind(action, ["leader"], [STORE, *controllers]) for action in ("kill", "cut", "cut-from-store")]
+        kinds += [
+            Kind(action, ["leader"], [STORE, *controllers]) for action in ("kill", "terminate", "cut", "cut-from-store")
+        ]
         kinds.append(Kind("pause", ["controllers"], controllers))
     kinds += [Kind("terminate", agents[1:]), Kind("spoil-trunks", [STORE])]
-    kinds += [Kind(action, agents, agents) for action in sicknesses(farm) if with_long]
+    kinds += [Kind(action, agents, agents) for action in sicknesses(farm) if with_sickness]
     # A controller that remembers nothing would rightly begin a farm where the folder is missing.
     for index, kind in enumerate(kinds):
         if not buckets and (kind.action, kind.targets) in (("down", [STORE]), ("empty-disk", controllers[1:])):
@@ -78,7 +80,8 @@ class Faults:
         long_share: float,
         draw: random.Random,
         emit: Callable[[Entry], None],
-        use_helper: Callable[[], None],
+        probe: Callable[[str], None],
+        with_sickness: bool,
     ) -> None:
         self.farm = farm
         self.client = client
@@ -86,11 +89,11 @@ class Faults:
         self.long_share = long_share
         self.draw = draw
         self.emit = emit
-        self.use_helper = use_helper
+        self.probe = probe
         self.nodes = {node.name: node for node in farm.nodes}
         self.lock = threading.Lock()
         self.busy: set[str] = set()
-        kinds = possible_faults(farm, with_long=long_share > 0)
+        kinds = possible_faults(farm, with_sickness)
         self.kinds = [kind for kind in kinds if re.search(only, f"{kind.action} {kind.targets[0]}")]
         self.order = self._order()
         self.begun = 0
@@ -123,7 +126,7 @@ class Faults:
                         stack.enter_context(self._inflicting(node, kind.action))
                     time.sleep(LEASE_SECONDS)
             elif kind.action in SIGNS:
-                sicken(self.farm, self.client, self.nodes[target], kind.action, seconds, self.use_helper)
+                sicken(self.farm, self.client, self.nodes[target], kind.action, seconds, self.probe)
             elif target == STORE and kind.action not in ("pause", "cut"):
                 self._strike_store(kind.action, seconds)
             else:
@@ -165,7 +168,7 @@ class Faults:
 
     def _depose(self, action: str) -> None:
         """The fault lasts until another controller leads."""
-        while (node := persist(self._leader)) is self.farm.controllers[0] and action == "kill":
+        while (node := persist(self._leader)) is self.farm.controllers[0] and action in ("kill", "terminate"):
             self._depose("pause")
         with self._inflicting(node, action) as written:
             began = time.monotonic()

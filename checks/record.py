@@ -64,8 +64,9 @@ def parse_arguments() -> argparse.Namespace:
         "--long-share",
         type=float,
         default=0.1,
-        help="the share of faults that outlast a host's lease. With 0, no host falls sick",
+        help="the share of faults that outlast a host's lease",
     )
+    add("--no-sickness", action="store_true", help="no host lacks a file, stalls, or is slow, starved or wrong")
     return parser.parse_args()
 
 
@@ -121,7 +122,7 @@ class Recorder:
         _, source = self.new_work()
         episodes = self.extras if extras else [*source.with_verdicts(), *source.sweeps(), source.trivial()]
         if not extras:
-            episodes += [*source.hard_to_replay(), source.drawn(), source.private("reference")]
+            episodes += [*source.hard_to_replay(), source.drawn(), source.private("reference"), source.summed()]
             episodes += Scenario(source.folder, None, None, source.draw).with_each_outcome()
             episodes += [] if self.options.server else source.helped(TOOLS / "helper")
         self.emit(run_reference(self.client.binary, episodes, self.options.agents, source.folder / "out"))
@@ -140,9 +141,10 @@ class Recorder:
             episodes = source.sweeps() if calm else source.draw.sample(source.sweeps(), 1)
             self.finish(Submission(self.client, name, episodes, 1), source, calm)
 
-    def use_helper(self) -> None:
+    def probe(self, sickness: str) -> None:
         name, source = self.new_work()
-        batch = Submission(self.client, name, source.helped(TOOLS / "helper"), 2 * self.options.agents)
+        episodes = source.helped(TOOLS / "helper") if sickness == "lack" else [source.summed()]
+        batch = Submission(self.client, name, episodes, 2 * self.options.agents)
         self.finish(batch, source, calm=False)
 
     def bulk(self) -> None:
@@ -314,7 +316,9 @@ class Recorder:
         faults = None
         if farm:
             only, long_share = self.options.only, self.options.long_share
-            faults = Faults(farm, self.client, trivial, only, long_share, draw, self.emit, self.use_helper)
+            faults = Faults(
+                farm, self.client, trivial, only, long_share, draw, self.emit, self.probe, not self.options.no_sickness
+            )
         for number in range(self.options.rounds + 1):
             if number == 0:
                 self.round(0, None, calm=True)

@@ -21,7 +21,8 @@ from sweep_rules import effects
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
 SHORT += ["--only=^(?!spoil-trunks)"]
-FARMS = {"s3": ["--store=s3"], "folder": ["--store=folder"], "lone": ["--store=folder", "--controllers=1"]}
+FARMS = {"s3": ["--store=s3", "--no-sickness"], "folder": ["--store=folder", "--no-sickness"]}
+FARMS["lone"] = ["--store=folder", "--controllers=1"]
 SECOND = 10**9
 
 
@@ -248,6 +249,11 @@ def lost_verdict(record: Record) -> None:
 
 def sound_host_that_is_closed(record: Record) -> None:
     notice = "host agent1 was closed after this verdict, since it has under a third of the speed of 2 of the 3 hosts"
+    record.report("calm")["host_notices"] = [notice]
+
+
+def sound_host_whose_run_is_doubted(record: Record) -> None:
+    notice = "host agent1 computed something else than 2 other hosts that replayed this run; it may have erred"
     record.report("calm")["host_notices"] = [notice]
 
 
@@ -782,6 +788,7 @@ PLANTS = [
     (lost_verdict, "one_verdict_each"),
     (double_verdict, "one_verdict_each"),
     (replaced_verdict, "verdicts_stay"),
+    (sound_host_whose_run_is_doubted, "only_sick_hosts_are_blamed"),
     (sound_host_that_is_closed, "only_sick_hosts_are_blamed"),
     (failure_that_passes, "verdicts_are_right"),
     (failure_that_passes, "same_as_stock_clock"),
