@@ -169,6 +169,9 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What one caller may hold](one-caller-against-all.md)
 - [Leads about the store that were run, or left](leads-of-the-store.md)
 - [Hosts that live, and are wrong, slow or stuck](sick-hosts.md)
+- [Finding a host that computes wrongly](audits.md)
+- [A starved host must not hold up a batch](stragglers.md)
+- [Stopping nodes in any order](handing-over.md)
 - [Knocking at an agent's address](knocking.md): *partly replaced by [patience.md](patience.md)*
 - [Waiting for a silent host, and for a leader](patience.md)
 - [Stalled callers on every route](stalled-callers-on-every-route.md)

@@ -71,7 +71,7 @@ The disk's faults and the freeze came after 4 s. The slow hosts only pose as slo
 | is stopped by a signal | 35 s | 112, 8 | 1 | `lost` |
 
 The cost on a healthy farm was not measured against 0ff946fc. By arithmetic a probe takes 0.02% of one core, and up to 5% of one while a host stays a quarter below its best speed.
-A host that is only starved gives right verdicts, is not closed, and still holds up the end of a batch.
+A host that is only starved gives right verdicts, and is not closed. [Its clusters move](stragglers.md).
 
 ## What a tester found
 
