@@ -350,6 +350,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [folded-mappings-spoil-replay](folded-mappings-spoil-replay.md) | A loop among folded mappings did not replay | mended |
 | [folder-has-two-identities-after-undone-rename](folder-has-two-identities-after-undone-rename.md) | A folder had two identities after a power loss undid its rename | mended |
 | [folder-of-a-batchs-name-hides-its-failures](folder-of-a-batchs-name-hides-its-failures.md) | A folder of a batch's name hid the batch's failures | mended |
+| [folder-that-is-hidden-for-a-moment-denies-a-verdicts-output](folder-that-is-hidden-for-a-moment-denies-a-verdicts-output.md) | A store's folder that was hidden for a moment denied a verdict's output | mended |
 | [follow-gives-up-on-a-spared-host](follow-gives-up-on-a-spared-host.md) | `logs --follow` gives up on a spared host | mended |
 | [follow-stalls-the-episode](follow-stalls-the-episode.md) | `follow` of 10,000 files, or over looping links, stalled the episode | mended |
 | [follow-until-drops-lines-of-spread-cluster](follow-until-drops-lines-of-spread-cluster.md) | `logs --follow --until` dropped lines of a spread cluster | mended |

@@ -94,9 +94,19 @@ fn endings(objects: &[ObjectMeta], kind: &str) -> BTreeMap<u64, Path> {
 }
 
 impl Objects {
+    /// A folder that is away lists as empty, and may be back by the time that the leader checks its store.
+    async fn list_results(&self, cluster: ClusterId) -> Result<Vec<ObjectMeta>> {
+        let objects = self.list(&folder_of(cluster)).await?;
+        if !objects.is_empty() || self.folder.is_none() {
+            return Ok(objects);
+        }
+        self.check_same_folder().await?;
+        self.list(&folder_of(cluster)).await
+    }
+
     /// A cluster's status, its inline output, and the objects that its parts handed in before it ended.
     async fn handed_in(&self, cluster: ClusterId) -> Result<(Cluster, Option<bytes::Bytes>, Vec<ObjectMeta>)> {
-        let mut objects = self.list(&folder_of(cluster)).await?;
+        let mut objects = self.list_results(cluster).await?;
         let Read { value: status, files, .. } = self.latest(cluster, &objects, STATUS).await?;
         if let Some(names) = files.handed_in {
             objects.retain(|object| names.iter().any(|name| object.location.filename() == Some(name)));
@@ -112,7 +122,7 @@ impl Objects {
 
     async fn results_if_readable(&self, cluster: ClusterId) -> Result<Option<Vec<ObjectMeta>>> {
         self.check_mounted().await?;
-        match self.list(&folder_of(cluster)).await {
+        match self.list_results(cluster).await {
             Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
             objects => objects.map(Some),
         }
@@ -151,7 +161,7 @@ impl Objects {
     pub async fn warps(&self, cluster: ClusterId) -> Result<Option<Contents>> {
         let mut objects = match self.handed_in(cluster).await {
             // The log is of use without the status.
-            Err(error) if error.kind == ErrorKind::Damaged => self.list(&folder_of(cluster)).await?,
+            Err(error) if error.kind == ErrorKind::Damaged => self.list_results(cluster).await?,
             handed_in => handed_in?.2,
         };
         let logs = numbered(&objects, Upload::Warps.as_str());
@@ -231,7 +241,7 @@ impl Objects {
         let status = match found(self.read_ending(path.clone(), STATUS, most_bytes).await)? {
             Some(status) => status,
             None => {
-                let earlier = numbered(&self.list(&folder_of(cluster)).await?, STATUS).remove(&term);
+                let earlier = numbered(&self.list_results(cluster).await?, STATUS).remove(&term);
                 self.read_ending(earlier.ok_or_else(|| missing(&path))?, STATUS, most_bytes).await?
             }
         };
@@ -239,17 +249,17 @@ impl Objects {
     }
 
     pub async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
-        Ok(self.latest(cluster, &self.list(&folder_of(cluster)).await?, STATUS).await?.value)
+        Ok(self.latest(cluster, &self.list_results(cluster).await?, STATUS).await?.value)
     }
 
     pub async fn belonging(&self, cluster: ClusterId) -> Result<Belonging> {
-        let objects = self.list(&folder_of(cluster)).await?;
+        let objects = self.list_results(cluster).await?;
         let is_ambiguous = endings(&objects, STATUS).len() > 1 && !self.named_endings.lock().contains_key(&cluster);
         Ok(Belonging { is_ambiguous, ..self.latest(cluster, &objects, STATUS).await?.value })
     }
 
     pub async fn record(&self, cluster: ClusterId) -> Result<Record> {
-        Ok(self.latest(cluster, &self.list(&folder_of(cluster)).await?, RECORD).await?.value)
+        Ok(self.latest(cluster, &self.list_results(cluster).await?, RECORD).await?.value)
     }
 
     /// Those of these clusters whose report, record or output is missing or damaged.
@@ -270,7 +280,7 @@ impl Objects {
     /// Those of these clusters that lack an object which their ending names, as that of a failed one does.
     pub async fn lacking_named(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
         let look = async |cluster| {
-            let objects = self.list(&folder_of(cluster)).await?;
+            let objects = self.list_results(cluster).await?;
             let names = self.latest::<Cluster>(cluster, &objects, STATUS).await?.files.handed_in.unwrap_or_default();
             let is_upload =
                 |name: &&String| [Upload::Output, Upload::Warps].iter().any(|it| name.starts_with(it.as_str()));
@@ -283,7 +293,7 @@ impl Objects {
     /// Those of these clusters that warped and ended well, and have no warp log.
     pub async fn lacking_warps(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
         let look = async |cluster| {
-            let objects = self.list(&folder_of(cluster)).await?;
+            let objects = self.list_results(cluster).await?;
             let Read::<Cluster> { value: status, files, .. } = self.latest(cluster, &objects, STATUS).await?;
             // One that was cut short names what its hosts handed in.
             let is_due = status.state == ClusterState::Ended && status.warps > 0 && files.handed_in.is_none();
@@ -375,5 +385,23 @@ impl Objects {
         let deleted: Vec<_> = stream::iter(clusters).map(delete).buffer_unordered(CLUSTERS_AT_ONCE).collect().await;
         deleted.into_iter().collect::<Result<()>>()?;
         self.flush_deletions(RESULTS).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_cluster_is_unknown_only_while_the_farms_folder_is_there() {
+        let home = tempfile::tempdir().unwrap();
+        let (folder, aside) = (home.path().join("objects"), home.path().join("aside"));
+        let objects = Objects::in_folder(&folder, false).unwrap();
+        std::fs::create_dir_all(folder.join(crate::STATE)).unwrap();
+        objects.expect_folder(objects.folder_now().await);
+        let refusal = async || objects.status(ClusterId(1)).await.unwrap_err().kind;
+        assert_eq!(refusal().await, ErrorKind::NotFound);
+        std::fs::rename(&folder, aside).and_then(|()| std::fs::create_dir(&folder)).unwrap();
+        assert_eq!(refusal().await, ErrorKind::Unavailable);
     }
 }
