@@ -22,6 +22,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Saying what slack would gain](slack-estimate.md)
 - [Splitting short bursts, and ending spins at their stores](splits-and-spins.md)
 - [One model for windows and the protocol](one-model.md)
+- [Crates along the seams](homes-for-code.md)
 - [Lanes only for free computing](lanes-for-free-computing.md)
 
 ## Speed on one host
