@@ -1,14 +1,13 @@
 """Runs episodes several times with free computing, one seed and one date, and names those whose digests differ.
 
 With no files, it boots the cluster of `control-planes.toml` and runs every example. Every second run of each comes
-later, beside a busy loop for each core. The examples need `.ci/install` and `examples/retries/build.sh`.
+later, beside a busy loop for each core. The examples need `.ci/install` and the examples' own `build.sh`.
 """
 
 import os
 import shutil
 import subprocess
 import tempfile
-import tomllib
 from argparse import Namespace
 from collections import defaultdict
 from collections.abc import Iterator
@@ -16,19 +15,16 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
-from harness import REPOSITORY, Scratch, flags, member, scratch_for
+from harness import BOOT_ONLY, EXAMPLES_IMAGES, Scratch, flags, scratch_for
 from replay import EXAMPLES, one_branch, reports, small_episodes
 
 DATE = "2027-01-05T12:00:00Z"
 
 
 def boot(scratch: Scratch) -> Path:
-    """The cluster of `control-planes.toml`, until it is ready."""
-    folder, text = REPOSITORY / "examples/kubernetes", "limit = '15m'\n"
-    for keys in tomllib.loads((folder / "control-planes.toml").read_text())["member"]:
-        keys["files"] = {path: str(folder / source) for path, source in keys["files"].items()}
-        text += member(**keys | ({"command": ["/cluster/drive.sh", "true"]} if "verdict" in keys else {}))
-    return scratch.folder / scratch.write(text, "boot")
+    """In a folder of its own, since the test gets a copy of that."""
+    (scratch.folder / "boot").mkdir()
+    return scratch.folder / scratch.write(BOOT_ONLY, "boot/boot")
 
 
 @contextmanager
@@ -46,7 +42,7 @@ def crowd() -> Iterator[None]:
 def run(file: Path, args: Namespace) -> dict[str, str]:
     """The digest of each of its branches."""
     with tempfile.TemporaryDirectory() as folder:
-        settings = ["--computing", "free", "--seed", args.seed, "--date", DATE, "--jobs", 1]
+        settings = ["--computing", "free", "--seed", args.seed, "--date", DATE, "--jobs", 1, EXAMPLES_IMAGES]
         runs = reports(Scratch(args.lockstep, Path(folder)), "run", file, *settings, *one_branch(file, args.seed))
         for name, report in runs.items():
             print(name, report["digest"], report["outcome"], report["reason"] or "", flush=True)

@@ -5,12 +5,12 @@ import os
 import subprocess
 import time
 
-from harness import REPOSITORY, flags, scratch_for
+from harness import EXAMPLES_IMAGES, REPOSITORY, flags, scratch_for
 
 
 def main() -> None:
     parser = flags(__doc__)
-    mended = [str(REPOSITORY / "examples/hunts/statefulset.toml"), "--set=appendonly=yes"]
+    mended = [str(REPOSITORY / "examples/hunts/statefulset.toml"), "--set=appendonly=yes", EXAMPLES_IMAGES]
     parser.add_argument("episode", nargs="*", default=mended, help="after --, a file's whole path and its flags")
     parser.add_argument("--seconds", type=int, default=600)
     parser.add_argument("--trunk-memory", default="1536MiB", help="for each agent")

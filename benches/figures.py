@@ -8,6 +8,7 @@ when an earlier release lacks its feature, prints what it has. Some use the Pyth
 import os
 import random
 import re
+import shutil
 import statistics
 import subprocess
 import sys
@@ -20,7 +21,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 import suite
-from harness import GUESTS, REPOSITORY, episode_text, flags, scratch_for
+from harness import GUESTS, REPOSITORY, build_node_image, episode_text, flags, scratch_for
 
 EXAMPLES = REPOSITORY / "examples"
 REPEAT_SECONDS = 60
@@ -43,8 +44,8 @@ def episode(file: Path, binary: str) -> Iterator[str]:
 
 def kubeadm(binary: str) -> Iterator[str]:
     with tempfile.TemporaryDirectory() as folder:
-        Path(folder, "cluster").symlink_to(EXAMPLES / "kubernetes/cluster")
-        Path(folder, "app").symlink_to(GUESTS / "suite")
+        shutil.copy(GUESTS / "suite/driver.py", folder)
+        build_node_image(binary)
         table = suite.episode("kubeadm", suite.SHAPES[0], "eviction", forks=False, fails=False, dice=random.Random(1))
         (file := Path(folder, "kubeadm.toml")).write_text(episode_text(table))
         yield from episode(file, binary)

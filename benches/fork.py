@@ -92,7 +92,7 @@ def main() -> None:
                 source = farm.start(REPOSITORY / "examples/kubernetes/eviction.toml", until=100)
                 time_forks("Kubernetes", farm, source, options.rounds)
             elif case == "pods":
-                source = farm.start(REPOSITORY / "examples/kubernetes/pods.toml", until=100)
+                source = farm.start(REPOSITORY / "examples/kubernetes/pods.toml", until=130)
                 time_forks("Kubernetes with real pods", farm, source, options.rounds)
             else:
                 source = farm.start(GUESTS / "etcd.toml", until=60, spread=hosts)

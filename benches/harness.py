@@ -15,6 +15,11 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 GUESTS = REPOSITORY / "benches/guests"
+# What `examples/kubernetes/build.sh` makes.
+EXAMPLES_IMAGES = f"--images={REPOSITORY}/examples/kubernetes/build/images"
+# The cluster of `examples/kubernetes/control-planes.toml`, with a test that passes as it starts.
+BOOT_ONLY = "limit = '15m'\n[kubernetes]\ncontrol_planes = 3\nworkers = 2\n[test]\ncommand = ['true']\n"
+NODE_IMAGES = "lockstep/kubernetes/images"
 
 
 def flags(description: str | None) -> argparse.ArgumentParser:
@@ -63,6 +68,22 @@ def memory_kib(pid: int, share: str = "Pss") -> int:
     return sum(int(line.split()[1]) for line in text.splitlines() if line.startswith((f"{share}:", "VmPTE:")))
 
 
+def new_cache(folder: Path) -> str:
+    """One that is empty but for the user's images of Kubernetes nodes, which a host builds once a month at most."""
+    own = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", NODE_IMAGES)
+    if not (link := folder / NODE_IMAGES).is_symlink():
+        own.mkdir(parents=True, exist_ok=True)
+        link.parent.mkdir(parents=True, exist_ok=True)
+        link.symlink_to(own)
+    return str(folder)
+
+
+def build_node_image(binary: str) -> None:
+    """So that no timed run has to."""
+    with scratch_for(binary) as scratch:
+        scratch.run("duration = '1ms'\nfork_at = '0s'\n[kubernetes]")
+
+
 @dataclass
 class Scratch:
     """A temporary folder in which `lockstep` runs."""
@@ -72,7 +93,7 @@ class Scratch:
     env: dict[str, str] = field(default_factory=lambda: os.environ | {"LOCKSTEP_SERVER": ""})
 
     def __post_init__(self) -> None:
-        self.env = self.env | {"XDG_CACHE_HOME": str(self.folder / "cache")}
+        self.env = self.env | {"XDG_CACHE_HOME": new_cache(self.folder / "cache")}
 
     def lockstep(self, *args: object) -> str:
         """No temporary farm starts from an earlier one's trunk."""

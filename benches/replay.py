@@ -20,7 +20,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from harness import REPOSITORY, Scratch, flags, member, scratch_for
+from harness import EXAMPLES_IMAGES, REPOSITORY, Scratch, flags, member, scratch_for
 
 TESTS = REPOSITORY / "crates/cli/tests"
 TALKER = TESTS / "members/chatter.py"
@@ -130,7 +130,7 @@ def one_branch(file: Path, nth: int) -> list[str]:
 def run_and_replay(scratch: Scratch, files: list[Path], args: Namespace) -> Counter[str]:
     began, counts = time.monotonic(), Counter(commands=1)
     branch = one_branch(files[0], random.randrange(8))
-    runs = reports(scratch, "run", *files, "--jobs", 1, *branch, *args.run_with.split())
+    runs = reports(scratch, "run", *files, "--jobs", 1, EXAMPLES_IMAGES, *branch, *args.run_with.split())
     if not runs:
         raise SystemExit(f"{files[0]} gave no report")
     for name, run in runs.items():

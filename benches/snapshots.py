@@ -36,7 +36,7 @@ def main() -> None:
     parser = flags(__doc__)
     example = REPOSITORY / "examples/kubernetes/control-planes.toml"
     parser.add_argument("file", nargs="?", type=os.path.abspath, default=example)
-    parser.add_argument("--until", type=int, default=120, help="the second at which it is saved: its fork_at")
+    parser.add_argument("--until", type=int, default=90, help="the second at which it is saved: where its boot ends")
     parser.add_argument("--rounds", type=int, default=3)
     args = parser.parse_args()
     with scratch_for(args.lockstep) as first:

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Makes a suite of kubeadm episodes from a seed, runs it from cold as one command, and prints the figures as JSON.
 
-Each has 8 members and lasts nine minutes, in one of four shapes, with its own driver's settings and fault times.
-A sixth have no `fork_at`, and the others fork at one of two times for their shape. A tenth are meant to fail.
-Other flags go to `lockstep run`. The exit code is 1 unless every verdict is right.
+Each has six or seven nodes and lasts nine minutes, in one of four shapes, with its own test's settings and fault times.
+A sixth have plain faults, and the others a branch. A tenth are meant to fail.
+The nodes' image is built first. Other flags go to `lockstep run`. The exit code is 1 unless every verdict is right.
 """
 
 import contextlib
@@ -20,13 +20,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from harness import GUESTS, REPOSITORY, episode_text, flags
+from harness import GUESTS, build_node_image, episode_text, flags, new_cache
 
 SECONDS = 540
 SAMPLE_SECONDS = 10
 KINDS = ("eviction", "rollout", "volumes", "writes", "jobs", "scaling")
-# How a driver ends if all is as it should be, but its settings ask for something else.
-INTENDED_FAILURE = "driver exited with 7"
+# How a test ends if all is as it should be, but its settings ask for something else.
+INTENDED_FAILURE = "test exited with 7"
+CONTROL, WORKER = "kind-control-plane", "kind-worker"
 
 Table = dict[str, Any]
 
@@ -36,20 +37,22 @@ class Shape:
     controls: int
     workers: int
     proxy_mode: str
-    fork_times: tuple[int, int]
+    begin_times: tuple[int, int]
     weight: int
 
-    def machines(self) -> list[Table]:
-        node = {"command": ["/cluster/node.sh"], "files": {"/cluster": "cluster"}}
-        control = {"count": self.controls, "cpus": 2, "memory": "4GiB", "env": {"PROXY_MODE": self.proxy_mode}}
-        machines = [{"name": "control", **node, **control}, {"name": "node", **node, "count": self.workers}]
-        if self.controls + self.workers < 7:
-            machines.append({"name": "balancer", **node, "command": ["/cluster/balancer.sh"]})
-        return machines
+    def start(self) -> int:
+        """When the test starts."""
+        return 45 + 15 * self.controls
 
     def names(self) -> list[str]:
-        tables = [*self.machines(), {"name": "driver"}]
-        return [it["name"] + str(nth) for it in tables for nth in (range(it["count"]) if "count" in it else [""])]
+        nodes = [node(CONTROL, nth) for nth in range(self.controls)] + [
+            node(WORKER, nth) for nth in range(self.workers)
+        ]
+        return nodes + ["kind-external-load-balancer"] * (self.controls > 1) + ["test"]
+
+
+def node(role: str, nth: int) -> str:
+    return f"{role}{nth + 1 if nth else ''}"
 
 
 SHAPES = (
@@ -77,41 +80,32 @@ def faults(kind: str, victim: str, shape: Shape, dice: random.Random) -> list[Ta
 
 
 def episode(name: str, shape: Shape, kind: str, forks: bool, fails: bool, dice: random.Random) -> Table:
-    start = dice.choice(shape.fork_times) if forks else 0
-    fault_at = max(shape.fork_times) + dice.randrange(40, 100)
+    start = shape.start()
+    begin = dice.choice(shape.begin_times) if forks else start
+    fault_at = max(shape.begin_times) + dice.randrange(40, 100) - start
     undo_at = fault_at + dice.randrange(90, 130)
-    victim, bystander = (f"node{nth}" for nth in dice.sample(range(shape.workers), 2))
-    victim = f"control{dice.randrange(shape.controls)}" if kind == "writes" else victim
+    victim, bystander = (node(WORKER, nth) for nth in dice.sample(range(shape.workers), 2))
+    victim = node(CONTROL, dice.randrange(shape.controls)) if kind == "writes" else victim
     count = dice.randrange(3, 8)
     settings = {"kind": kind, "name": f"app{dice.randrange(10**6)}", "count": count, "wanted": count + fails}
     settings |= {"victim": victim, "bystander": bystander}
-    settings |= {"fault": fault_at - start, "undo": undo_at - start, "end": SECONDS - start}
-    driver = {
-        "name": "driver",
-        "start": f"{start}s",
-        "command": [
-            "/cluster/drive.sh",
-            "python3",
-            "/app/driver.py",
-            *(f"{key}={value}" for key, value in settings.items()),
-        ],
-        "files": {"/cluster": "cluster", "/app": "app"},
-        "verdict": True,
+    settings |= {"begin": begin - start, "fault": fault_at, "undo": undo_at, "end": SECONDS - start}
+    test = {
+        "command": ["python3", "driver.py", *(f"{key}={value}" for key, value in settings.items())],
+        "env": {"PYTHONPATH": "/run/lockstep"},
     }
     timed = [
         {"at": f"{at}s", **it} for at, it in zip((fault_at, undo_at), faults(kind, victim, shape, dice), strict=False)
     ]
-    table = {"name": name, "limit": "15m", "member": [*shape.machines(), driver]}
-    return table | (
-        {"fork_at": f"{start}s", "branch": [{"name": "only", "fault": timed}]} if forks else {"fault": timed}
-    )
+    cluster = {"control_planes": shape.controls, "workers": shape.workers, "proxy_mode": shape.proxy_mode}
+    table = {"name": name, "limit": "15m", "kubernetes": cluster, "test": test}
+    return table | ({"branch": [{"name": "only", "fault": timed}]} if forks else {"fault": timed})
 
 
-def write_suite(folder: Path, files: int, seed: int, cluster: Path) -> dict[str, bool]:
+def write_suite(folder: Path, files: int, seed: int) -> dict[str, bool]:
     """Gives each episode's name, and whether it is meant to fail."""
     dice = random.Random(seed)
-    shutil.copytree(cluster, folder / "cluster")
-    shutil.copytree(GUESTS / "suite", folder / "app")
+    shutil.copytree(GUESTS / "suite", folder)
     # Each share is dealt out exactly, so that suites of one size cost about the same.
     pack = [shape for shape in SHAPES for _ in range(shape.weight)]
     shapes = [pack[nth * len(pack) // files] for nth in range(files)]
@@ -151,14 +145,12 @@ def main() -> int:
     parser = flags(__doc__)
     parser.add_argument("--files", type=int, default=96)
     parser.add_argument("--seed", type=int, default=1)
-    stock = REPOSITORY / "examples/kubernetes/cluster"
-    parser.add_argument("--cluster", type=Path, default=stock, help="another commit's examples/kubernetes/cluster")
     parser.add_argument("--keep", type=Path, help="a new folder for the files, their reports and failed results")
     parser.add_argument("--write-only", action="store_true", help="with --keep: run nothing")
     options, run_flags = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.keep or Path(scratch, "suite")
-        meant_to_fail = write_suite(folder, options.files, options.seed, options.cluster)
+        meant_to_fail = write_suite(folder, options.files, options.seed)
         if options.write_only:
             return 0
         command = [
@@ -169,7 +161,8 @@ def main() -> int:
             "--brief",
             *run_flags,
         ]
-        env = os.environ | {"XDG_CACHE_HOME": f"{scratch}/cache"}
+        build_node_image(options.lockstep)
+        env = os.environ | {"XDG_CACHE_HOME": new_cache(Path(scratch, "cache"))}
         began, idle = time.monotonic(), idle_seconds()
         printed, timeline = run_watched(command, folder, env)
         seconds, idle = time.monotonic() - began, idle_seconds() - idle

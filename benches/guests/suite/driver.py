@@ -1,4 +1,4 @@
-"""The drivers of `benches/suite.py`. Each gives Kubernetes some work around its episode's fault, and checks it.
+"""The tests of `benches/suite.py`. Each gives Kubernetes some work around its episode's fault, and checks it.
 
 Its arguments are its settings, as KEY=VALUE. Times are seconds since it started. It exits with `WRONG` if its last
 count is not the one that the settings ask for, and with 1 if anything else is amiss.
@@ -27,6 +27,7 @@ class Settings:
     wanted: int
     victim: str
     bystander: str
+    begin: int
     fault: int
     undo: int
     end: int
@@ -48,7 +49,7 @@ def apply(api: str, kind: str, name: str, **body: object) -> None:
 
 
 def template(it: Settings, script: str, container: dict[str, Any] | None = None, **spec: object) -> dict[str, Any]:
-    main = {"name": "main", "image": "busybox:local", "command": ["sh", "-c", script], **(container or {})}
+    main = {"name": "main", "image": "lockstep.local/shell:1", "command": ["sh", "-c", script], **(container or {})}
     spec = {"containers": [main], "terminationGracePeriodSeconds": 2, **spec}
     return {"metadata": {"labels": {"app": it.name}}, "spec": spec}
 
@@ -187,6 +188,7 @@ def scaling(it: Settings) -> int:
 def main() -> int:
     given = dict(argument.split("=") for argument in sys.argv[1:])
     it = Settings(**{field.name: cast(type, field.type)(given[field.name]) for field in fields(Settings)})
+    sleep_until(it.begin)
     found = {kind.__name__: kind for kind in (eviction, rollout, volumes, writes, jobs, scaling)}[it.kind](it)
     say(f"{it.kind} found {found} after {time.monotonic():.0f} s, and wanted {it.wanted}")
     assert found == it.count, "Kubernetes did not do as it was asked"

@@ -10,7 +10,7 @@ from lockstep_guest import say
 PODS = 20
 CONTAINER = {
     "name": "main",
-    "image": "busybox:local",
+    "image": "lockstep.local/shell:1",
     "volumeMounts": [{"name": "state", "mountPath": "/state"}],
     "command": ["sh", "-c", "cd /state; [ -e started ] && touch healthy; touch started; exec httpd -f"],
     "livenessProbe": {"httpGet": {"path": "/healthy", "port": 80}},

@@ -5,7 +5,7 @@ import socket
 import workload
 from sentinel import ask
 
-MASTER = ("control", 30379)
+MASTER = ("kind-control-plane", 30379)
 
 
 def add(item: str) -> None:

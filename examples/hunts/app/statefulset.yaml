@@ -15,7 +15,7 @@ spec:
     spec:
       containers:
         - name: redis
-          image: redis:local
+          image: registry.example/acme/redis:dev
           volumeMounts: [{ name: data, mountPath: /data }]
           command:
             - sh

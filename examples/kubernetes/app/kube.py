@@ -1,11 +1,15 @@
 """Just enough of a Kubernetes client for the nodes and the driver."""
 
+import base64
 import datetime
 import http.client
 import json
 import ssl
+import subprocess
+import tempfile
 import time
 from typing import Any
+from urllib.parse import urlsplit
 
 FAILURES = (OSError, http.client.HTTPException)
 PODS = "/api/v1/namespaces/default/pods"
@@ -14,6 +18,16 @@ _context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 _context.check_hostname = False
 _context.verify_mode = ssl.CERT_NONE
 _connection = http.client.HTTPSConnection("api", 6443, timeout=10, context=_context)
+
+
+def use_kubeconfig() -> None:
+    """Turns from the API server of `control.sh` to the one that kubectl uses, with kubectl's certificate."""
+    config = json.loads(subprocess.check_output(["kubectl", "config", "view", "--raw", "--output=json"]))
+    _connection.host = str(urlsplit(config["clusters"][0]["cluster"]["server"]).hostname)
+    with tempfile.NamedTemporaryFile(buffering=0) as file:
+        for part in ("certificate", "key"):
+            file.write(base64.b64decode(config["users"][0]["user"][f"client-{part}-data"]))
+        _context.load_cert_chain(file.name)
 
 
 def call(method: str, path: str, body: Any = None) -> Any:

@@ -1,4 +1,4 @@
-"""Drivers for what operators do to a cluster. The first argument names one. Each ends with the shop open."""
+"""Tests of what operators do to a cluster. The first argument names one. Each ends with the shop open."""
 
 import json
 import random
@@ -12,6 +12,8 @@ from lockstep_guest import exec, fault, sleep_until, wait_for
 
 SETBACKS = (OSError, subprocess.SubprocessError)
 UPGRADES_FAULTS_END_S = 265
+CONTROL_PLANES = ["kind-control-plane", "kind-control-plane2", "kind-control-plane3"]
+WORKERS = ["kind-worker", "kind-worker2", "kind-worker3"]
 
 
 def kubectl(*arguments: str) -> str:
@@ -63,14 +65,14 @@ def etcd_voters(machine: str) -> set[str]:
 
 
 def replace() -> None:
-    control = f"control{random.randrange(3)}"
+    control = random.choice(CONTROL_PLANES)
     before = etcd_voters(control)
     replace_machine(control)
     eventually("etcd has a new member in place of one", lambda: len(etcd_voters(control) ^ before) == 2)
     await_control_planes(3)
-    replace_machine("node0")
-    eventually("node-new has joined", lambda: "node-new" in ready("nodes"))
-    for node in (control, "node0", "node-new"):
+    replace_machine("kind-worker")
+    eventually("kind-worker3 has joined", lambda: "kind-worker3" in ready("nodes"))
+    for node in (control, "kind-worker", "kind-worker3"):
         await_shop(node)
 
 
@@ -86,13 +88,13 @@ def lose_a_zone() -> None:
     fault(restart=zone)
     eventually("all nodes are ready", lambda: len(ready("nodes")) == 6)
     await_control_planes(3)
-    await_shop(f"node{'abc'.index(zone)}")
+    await_shop(WORKERS["abc".index(zone)])
 
 
 def upgrade_machine(name: str, version: str) -> None:
     assert eventually(f"{name} is ready", lambda: node_info(name, "kubeletVersion")) != f"v{version}"
     eventually(f"{name} is drained", lambda: kubectl("drain", name, "--ignore-daemonsets", "--grace-period=2"))
-    eventually(f"{name} is upgraded", lambda: exec(name, ["/cluster/upgrade.sh", version]))
+    eventually(f"{name} is upgraded", lambda: exec(name, ["/lockstep/upgrade", version]))
     eventually(f"{name} runs {version}", lambda: node_info(name, "kubeletVersion") == f"v{version}")
     eventually(f"{name} takes pods", lambda: kubectl("uncordon", name))
     await_shop(name)
@@ -103,9 +105,8 @@ def upgrade(version: str) -> None:
         upgrade_machine(name, version)
     sleep_until(UPGRADES_FAULTS_END_S)
     assert json.loads(kubectl("get", "--raw=/version"))["gitVersion"] == f"v{version}"
-    await_shop("control")
+    await_shop("kind-control-plane")
 
 
 if __name__ == "__main__":
-    subprocess.run(["helm", "install", "shop", "/chart", "--wait"], check=True)
     globals()[sys.argv[1]](*sys.argv[2:])

@@ -1,6 +1,6 @@
 """Runs the pods of pods.yaml on real nodes, and checks through the API that Kubernetes' timers keep their times.
 
-It checks Services too. At 150 s node2 loses power, or in the branch `partition` its network.
+It checks Services too. 120 s after its start, kind-worker3 loses power, or in the branch `partition` its network.
 """
 
 import itertools
@@ -11,12 +11,12 @@ import time
 import urllib.request
 from typing import Any
 
-from kube import PODS, call, sleep_until
+from kube import PODS, call, sleep_until, use_kubeconfig
 from steps import expect, wait_for_nodes
 
 from lockstep_guest import branch, fault, say
 
-FAULT_AT_SECONDS = 150
+FAULT_AT_SECONDS = 120
 # From when the pods are made, until the crashing one has waited out its longest back-off.
 PODS_SECONDS = 700
 BACKOFF_SECONDS = [10, 20, 40, 80, 160, 300]
@@ -52,7 +52,7 @@ def serving() -> Any:
 
 
 def fetch(*urls: str) -> str:
-    """What a pod on node1 gets from some URLs, with any errors."""
+    """What a pod on kind-worker2 gets from some URLs, with any errors."""
     script = 'for url; do timeout 5 wget -qO- "$url" 2>&1 || echo failed; done'
     return kubectl("exec", "neighbour", "--", "sh", "-c", script, "sh", *urls)
 
@@ -68,18 +68,18 @@ def echoes(connection: socket.socket) -> bool:
 
 
 def check_services() -> socket.socket:
-    """Gives a connection through a node port of node1 to a pod on node0."""
+    """Gives a connection through a node port of kind-worker2 to a pod on kind-worker."""
     client = call("GET", f"{PODS}/neighbour")["status"]["podIP"]
     check("a Service keeps the client's address", client in fetch("web/cgi-bin/client"))
-    check("a Service spreads its clients", backends() == {"node0", "node1", "node2"})
-    check("a host port leads to its pod", echoes(socket.create_connection(("node0", 7007), timeout=10)))
-    held = socket.create_connection(("node1", 30007), timeout=10)
+    check("a Service spreads its clients", backends() == {"kind-worker", "kind-worker2", "kind-worker3"})
+    check("a host port leads to its pod", echoes(socket.create_connection(("kind-worker", 7007), timeout=10)))
+    held = socket.create_connection(("kind-worker2", 30007), timeout=10)
     check("a node port leads to another node", echoes(held))
     return held
 
 
 def check_answers(pod: Any, replaced: Any = None) -> None:
-    """Asks a pod of `web` which node it is on: from here, and from a pod on node1, directly and through its Service."""
+    """Asks a pod of `web` which node it is on: from here, and from its neighbour, directly and through its Service."""
     url, node = f"http://{pod['status']['podIP']}:8080/", pod["spec"]["nodeName"]
     with urllib.request.urlopen(url, timeout=10) as reply:
         check(f"web answers from {node}, at {url}", {reply.read().decode(), fetch(url)} == {f"{node}\n"})
@@ -95,9 +95,9 @@ def check_answers(pod: Any, replaced: Any = None) -> None:
 
 
 def start_pods() -> None:
-    kubectl("create", "--validate=false", "--filename", "/app/pods.yaml")
+    kubectl("create", "--validate=false", "--filename", "app/pods.yaml")
     web = expect("web is ready", (0, 20), serving)
-    check("web is on node2", web["spec"]["nodeName"] == "node2")
+    check("web is on kind-worker3", web["spec"]["nodeName"] == "kind-worker3")
     # Three probes fail, 10 s apart.
     expect("an HTTP probe restarts its container", (10, 45), lambda: container("http-probe")["restartCount"])
     expect("an exec probe restarts its container", (0, 15), lambda: container("exec-probe")["restartCount"])
@@ -107,46 +107,48 @@ def start_pods() -> None:
     expect("a deleted pod gets its grace period", (30, 36), lambda: not pods("fieldSelector=metadata.name=stubborn"))
 
 
-def lose_and_regain_node2() -> None:
+def lose_and_regain_a_node() -> None:
     def is_ready() -> bool:
-        conditions = call("GET", "/api/v1/nodes/node2")["status"]["conditions"]
+        conditions = call("GET", "/api/v1/nodes/kind-worker3")["status"]["conditions"]
         return any(it["type"] == "Ready" and it["status"] == "True" for it in conditions)
 
     def renewal() -> Any:
-        return call("GET", "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/node2")["spec"]["renewTime"]
+        return call("GET", "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/kind-worker3")["spec"][
+            "renewTime"
+        ]
 
     lost = serving()["metadata"]["name"]
     is_partition = branch() == "partition"
     if is_partition:
-        fault(partition=[["node2"], ["node0", "node1", "control", "driver"]])
+        fault(partition=[["kind-worker3"], ["kind-worker", "kind-worker2", "control_planes", "test"]])
     else:
-        fault(kill="node2")
+        fault(kill="kind-worker3")
     # 50 s from its last renewal, which was up to 10 s before the fault. The controller looks every 5 s.
-    expect("node2 is NotReady", (40, 60), lambda: not is_ready())
+    expect("kind-worker3 is NotReady", (40, 60), lambda: not is_ready())
     noticed = time.monotonic()
     time.sleep(5)
-    check("a Service moves on to the other nodes", backends() == {"node0", "node1"})
+    check("a Service moves on to the other nodes", backends() == {"kind-worker", "kind-worker2"})
     check("a Service with no endpoint refuses", "Connection refused" in fetch("web"))
     sleep_until(noticed + 290)
     expect("its pod is evicted", (8, 18), lambda: "deletionTimestamp" in call("GET", f"{PODS}/{lost}")["metadata"])
     replacement = expect("a replacement is ready", (0, 20), serving)
-    check("it is on another node", replacement["spec"]["nodeName"] != "node2")
+    check("it is on another node", replacement["spec"]["nodeName"] != "kind-worker3")
     check_answers(replacement)
 
     last_renewal, mended = renewal(), time.monotonic()
     if is_partition:
         fault(heal=True)
-        expect("node2 renews its lease again", (0, 40), lambda: renewal() != last_renewal)
+        expect("kind-worker3 renews its lease again", (0, 40), lambda: renewal() != last_renewal)
     else:
-        fault(restart="node2")
+        fault(restart="kind-worker3")
     # A kubelet that was only cut off may go by a cache in which it is Ready. Its last dial may take 15 s to fail,
     # it backs off for up to 60 s, and it is read every 10 s.
     left = round(mended + 90 - time.monotonic()) if is_partition else 40
-    expect("node2 is Ready again", (0, left), is_ready)
+    expect("kind-worker3 is Ready again", (0, left), is_ready)
     expect("it clears the evicted pod away", (0, 120), lambda: not pods(f"fieldSelector=metadata.name={lost}"))
     call("DELETE", f"{PODS}/{replacement['metadata']['name']}")
     again = expect(
-        "it runs a new pod", (0, 30), lambda: (pod := serving()) and pod["spec"]["nodeName"] == "node2" and pod
+        "it runs a new pod", (0, 30), lambda: (pod := serving()) and pod["spec"]["nodeName"] == "kind-worker3" and pod
     )
     check_answers(again, replaced=replacement)
 
@@ -165,13 +167,15 @@ def check_the_other_pods() -> None:
 
 
 def main() -> None:
+    use_kubeconfig()
     wait_for_nodes(3)
     expect("pods are admitted", (0, 30), lambda: call("GET", "/api/v1/namespaces/default/serviceaccounts")["items"])
     began = time.monotonic()
     start_pods()
     held = check_services()
+    check("the fork is yet to come", not branch())
     sleep_until(FAULT_AT_SECONDS)
-    lose_and_regain_node2()
+    lose_and_regain_a_node()
     sleep_until(began + PODS_SECONDS)
     check_the_other_pods()
     check("a connection from before the fork is still translated", echoes(held))

@@ -14,7 +14,7 @@ spec:
           labelSelector: { matchLabels: { app: shop } }
       containers:
         - name: main
-          image: busybox:local
+          image: lockstep.local/shell:1
           command: [sh, -c, "echo open > /tmp/index.html; echo listening; exec httpd -f -p 8080 -h /tmp"]
           readinessProbe: { httpGet: { port: 8080 } }
 ---
