@@ -119,7 +119,7 @@ def main() -> None:
     say(f"drained {host}")
 
     lockstep("collect", "main", "--out=first")
-    drivers = [path.read_text() for path in Path("first").glob("*/driver.stdout")]
+    drivers = [path.read_text() for path in Path("first").glob("*/test.stdout")]
     assert [text.endswith("PASS\n") for text in drivers] == [True] * REPEATS * BRANCHES, drivers
     attempts = [json.loads(path.read_text())["attempts"] for path in sorted(Path("first").glob("*/report.json"))]
     say(f"all {len(drivers)} episodes passed, in {attempts} attempts")

@@ -1,4 +1,4 @@
-// An ordinary Go test, which runs in the driver. KUBECONFIG is set there, for kubectl or for client-go.
+// An ordinary Go test, which runs beside the cluster. KUBECONFIG is set there, for kubectl or for client-go.
 package e2e
 
 import (
@@ -41,27 +41,27 @@ func answers(t *testing.T) bool {
 }
 
 func TestShop(t *testing.T) {
-	run(t, "kubectl", "run", "shop", "--labels=app=shop", "--image=registry:5000/shop:dev")
+	run(t, "kubectl", "run", "shop", "--labels=app=shop", "--image=registry.example/acme/shop:dev")
 	eventually(t, "it answers", func() bool { return answers(t) })
 
 	t.Run("is started again after a crash", func(t *testing.T) {
-		run(t, "/cluster/hit-pods.sh", "app=shop", "KILL")
+		run(t, "/lockstep/hit-pods", "app=shop", "KILL")
 		eventually(t, "it is back", func() bool { return status(t, "containerStatuses[0].restartCount") == "1" && answers(t) })
 	})
 	for fault, undoing := range map[string]string{"isolate": "rejoin", "STOP": "CONT", "freeze": "thaw"} {
 		t.Run("outlasts "+fault, func(t *testing.T) {
-			run(t, "/cluster/hit-pods.sh", "app=shop", fault)
+			run(t, "/lockstep/hit-pods", "app=shop", fault)
 			if answers(t) {
 				t.Error("it still answers")
 			}
-			run(t, "/cluster/hit-pods.sh", "app=shop", undoing)
+			run(t, "/lockstep/hit-pods", "app=shop", undoing)
 			eventually(t, "it answers", func() bool { return answers(t) })
 		})
 	}
 }
 
 func TestAFaultThatFindsNoPodFails(t *testing.T) {
-	if exec.Command("/cluster/hit-pods.sh", "app=absent", "KILL").Run() == nil {
+	if exec.Command("/lockstep/hit-pods", "app=absent", "KILL").Run() == nil {
 		t.Error("it succeeded")
 	}
 }

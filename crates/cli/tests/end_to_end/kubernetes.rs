@@ -4,6 +4,17 @@ mod kind_suites;
 
 use crate::support::{FOUR_HOSTS, Scratch, repository};
 
+impl Scratch {
+    /// Its cache of nodes' images is that of all such tests, of which only the first has to build one.
+    pub fn with_node_images() -> Self {
+        let (scratch, shared) = (Self::new(), concat!(env!("CARGO_TARGET_TMPDIR"), "/node-images"));
+        scratch.shell(&format!(
+            "mkdir -p {shared:?} .cache/lockstep/kubernetes && ln -s {shared:?} .cache/lockstep/kubernetes/images"
+        ));
+        scratch
+    }
+}
+
 /// Runs an example with these branches, forked once its pods run, or as it is if there are none.
 fn check(example: &str, branches: &[&str], flags: &[&str]) {
     let folder = repository("examples/kubernetes");
@@ -47,17 +58,17 @@ fn the_other_controller_manager_takes_over_on_four_hosts() {
 
 #[test]
 fn a_kubeadm_cluster_keeps_its_timers_and_services_in_two_branches_and_in_a_replay() {
-    let scratch = Scratch::new();
+    let scratch = Scratch::with_node_images();
     scratch.lockstep(&["run", repository("examples/kubernetes/pods.toml").to_str().unwrap(), "--out", "out"]).exits(0);
     for episode in ["kubernetes-pods.power-loss", "kubernetes-pods.partition"] {
-        let output = scratch.stdout(episode, "driver");
+        let output = scratch.stdout(episode, "test");
         assert!(output.ends_with("PASS\n"), "{output}");
         // The pods would run even if the kubelet could not measure them.
-        let log = scratch.read(&format!("out/{episode}/node0.stderr"));
+        let log = scratch.read(&format!("out/{episode}/kind-worker.stderr"));
         assert!(log.contains("Started kubelet") && !log.contains("failed to construct signal"), "{log}");
     }
     scratch.lockstep(&["replay", "out/kubernetes-pods.power-loss", "--out", "again"]).exits(0);
-    for log in ["driver.stdout", "control.stderr", "node2.stderr"] {
+    for log in ["test.stdout", "kind-control-plane.stderr", "kind-worker3.stderr"] {
         let [first, second] =
             ["out", "again"].map(|run| scratch.read(&format!("{run}/kubernetes-pods.power-loss/{log}")));
         assert!(first == second, "{log} differs");
@@ -66,11 +77,11 @@ fn a_kubeadm_cluster_keeps_its_timers_and_services_in_two_branches_and_in_a_repl
 
 #[test]
 fn a_kubeadm_cluster_pulls_from_its_registry_and_a_go_test_hits_its_pods() {
-    let scratch = Scratch::new();
+    let scratch = Scratch::with_node_images();
     let example = repository("examples/kubernetes");
     scratch.shell(&format!("tar -cC {} --exclude build . | tar -x && ./build.sh", example.display()));
-    scratch.lockstep(&["run", "go-test.toml", "--fresh"]).exits(0);
-    assert_eq!(scratch.stdout("go-test", "driver").matches("--- PASS").count(), 6);
+    scratch.lockstep(&["run", "go-test.toml", "--images", "build/images", "--fresh"]).exits(0);
+    assert_eq!(scratch.stdout("go-test", "test").matches("--- PASS").count(), 6);
 }
 
 #[test]
