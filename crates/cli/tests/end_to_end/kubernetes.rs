@@ -122,3 +122,19 @@ fn the_table_gives_a_cluster_whose_boot_is_shared_and_kept_and_whose_runs_replay
     assert!(scratch.stdout("shop", "test").ends_with("\nedited\n"));
     assert_eq!(scratch.report("shop")["boot"], boot);
 }
+
+#[test]
+fn a_late_node_pulls_through_a_mirror_and_is_upgraded() {
+    let scratch = Scratch::with_node_images();
+    scratch.shell(&format!(
+        r#"cp -r {episode:?} project && mkdir images empty
+        {make:?} registry.example/pause:9 empty '["busybox", "sleep", "12345678"]' /bin/busybox > images/pause.tar
+        {make:?} localhost:5001/listed:1 empty null /bin/busybox > images/listed.tar
+        {make:?} unlisted:1 empty '["other"]' /bin/busybox > project/unlisted.tar"#,
+        episode = repository("crates/cli/tests/kubernetes_nodes"),
+        make = repository("examples/kubernetes/make-image.sh"),
+    ));
+    scratch.lockstep(&["run", "project/nodes.toml", "--images", "images"]).exits(0);
+    let asked = scratch.stdout("nodes", "kind-registry");
+    assert!(asked.contains("HEAD /v2/unlisted/manifests/1?ns=") && !asked.contains("/v2/listed/"), "{asked}");
+}
