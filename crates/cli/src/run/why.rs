@@ -42,6 +42,8 @@ impl Why {
         }
         let found = interrupt.or(found_failure(&run)).await?;
         let mut replay = Episode { spread: None, ..interrupt.or(run.replay()).await? };
+        // Nobody looks at the forks' results.
+        replay.members.iter_mut().for_each(|member| member.on_failure.clear());
         let unmuted = report.failures.iter().find(|it| !replay.mute.iter().any(|pattern| is_muted_by(it, pattern)));
         let Some(failure) = found.as_ref().or(unmuted).or(report.failures.first()) else {
             return refuse("an earlier version recorded it".into());
