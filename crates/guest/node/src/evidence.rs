@@ -44,19 +44,22 @@ fn copy_logs(to: &Path) -> Result<()> {
     // The kubelet rotates `0.log` to `0.log.DATE`, and compresses all but the newest of those.
     let mut logs = BTreeMap::<PathBuf, Vec<PathBuf>>::new();
     for file in entries(LOGS).flat_map(entries).flat_map(entries) {
-        match file.file_name().and_then(|name| name.to_str()?.split_once(".log")) {
-            Some((restarts, rest)) if !rest.ends_with(".gz") && !rest.ends_with(".tmp") => {
-                logs.entry(file.with_file_name(format!("{restarts}.log"))).or_default().push(file);
-            }
-            _ => {}
+        let name = file.file_name().and_then(|name| name.to_str()?.split_once(".log"));
+        if let Some((restarts, _)) = name.filter(|(_, rest)| !rest.ends_with(".tmp")) {
+            logs.entry(file.with_file_name(format!("{restarts}.log"))).or_default().push(file);
         }
     }
     let size = |files: &[PathBuf]| files.iter().flat_map(fs::metadata).map(|status| status.len()).sum::<u64>();
     let (mut logs, mut room) = (Vec::from_iter(logs), LOG_BYTES);
     logs.sort_by_cached_key(|(_, files)| size(files));
     for ((log, mut files), left) in logs.clone().into_iter().zip((1..=logs.len() as u64).rev()) {
+        let compressed = files.extract_if(.., |file| file.extension().is_some_and(|it| it == "gz")).count();
         files.sort_by_key(|file| (*file == log, file.clone()));
-        let text = end_of(&files, size(&files).saturating_sub(room / left))?;
+        let left_out = size(&files).saturating_sub(room / left);
+        let mut text = end_of(&files, left_out)?;
+        if compressed > 0 || left_out > 0 {
+            mark_cut(&mut text);
+        }
         room = room.saturating_sub(text.len() as u64);
         programs::write(to.join(log.strip_prefix(LOGS)?), text)?;
     }
@@ -85,21 +88,23 @@ fn copy_labels(to: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The files' text without its first bytes, in whose place a line of the log says so.
-fn end_of(files: &[PathBuf], left_out: u64) -> Result<Vec<u8>> {
-    let (mut text, mut skip) = (Vec::new(), left_out);
+/// The files' text, without so many of its first bytes.
+fn end_of(files: &[PathBuf], mut left_out: u64) -> Result<Vec<u8>> {
+    let mut text = Vec::new();
     // The kubelet may remove one at any time.
     for mut file in files.iter().flat_map(File::open) {
-        skip -= file.seek(SeekFrom::Start(skip.min(file.metadata()?.len())))?;
+        left_out -= file.seek(SeekFrom::Start(left_out.min(file.metadata()?.len())))?;
         file.read_to_end(&mut text)?;
     }
-    if let Some(cut) = text.iter().position(|byte| *byte == b'\n').filter(|_| left_out > 0) {
-        let date = String::from_utf8_lossy(text[cut + 1..].split(|byte| *byte == b' ').next().unwrap_or_default());
-        let mark =
-            format!("{date} stderr F lockstep: {} earlier bytes of this log are left out", left_out + cut as u64);
-        text.splice(..cut, mark.into_bytes());
-    }
     Ok(text)
+}
+
+/// Puts a line that says so in the place of the first, which may be cut.
+fn mark_cut(log: &mut Vec<u8>) {
+    let Some(end) = log.iter().position(|byte| *byte == b'\n') else { return };
+    let date = String::from_utf8_lossy(log[end + 1..].split(|byte| *byte == b' ').next().unwrap_or_default());
+    let mark = format!("{date} stderr F lockstep: the start of this log is left out");
+    log.splice(..end, mark.into_bytes());
 }
 
 /// What `kubectl` prints, and its complaint if it fails. It asks this node's own API server.

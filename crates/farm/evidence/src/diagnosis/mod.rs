@@ -104,8 +104,11 @@ impl<'a> Events<'a> {
         self.0.get(text(&object["metadata"]["uid"])).into_iter().flatten().copied()
     }
 
-    fn last_warning(&self, object: &Value) -> Option<&'a str> {
-        self.about(object).rfind(|event| event["type"] == "Warning").map(|event| text(&event["message"]))
+    /// It passes over those that are about another of a pod's containers.
+    fn last_warning(&self, object: &Value, container: &str) -> Option<&'a str> {
+        let is_its = |path: &str| path.is_empty() || path.ends_with(&format!("{{{container}}}"));
+        let mut warnings = self.about(object).filter(|event| event["type"] == "Warning");
+        warnings.rfind(|event| is_its(text(&event["involvedObject"]["fieldPath"]))).map(|event| text(&event["message"]))
     }
 }
 
@@ -116,7 +119,7 @@ fn unready_node<'a>(node: &Value) -> Option<Finding<'a>> {
 }
 
 fn pending_claim<'a>(claim: &Value, events: &Events) -> Option<Finding<'a>> {
-    let why = events.last_warning(claim).or_else(|| events.about(claim).last()?["message"].as_str());
+    let why = events.last_warning(claim, "").or_else(|| events.about(claim).last()?["message"].as_str());
     let said = format!("claim {} is pending", full_name(&claim["metadata"]));
     (claim["status"]["phase"] == "Pending").then(|| Finding::new(Kind::Claim, said, why))
 }

@@ -73,12 +73,12 @@ fn from_status<'a>(pod: &Value, status: &Value, starts: &[&'a ContainerLog], eve
         // Its next start may have begun, and have nothing to say yet.
         let crashed = restarts.saturating_sub(state["running"].is_object().into());
         let log = starts.iter().rfind(|log| log.restarts <= crashed).or(starts.first()).copied();
-        let mut finding = crash(code, reason, restarts, is_ready, log);
+        let mut finding = crash(code, reason, restarts, is_ready.then_some("is ready again"), log);
         finding.text += if waiting == "CrashLoopBackOff" { ", and is in CrashLoopBackOff" } else { "" };
         finding.lines.extend(end["message"].as_str().map(str::to_owned));
         return Some(finding);
     }
-    let warning = events.last_warning(pod);
+    let warning = events.last_warning(pod, text(&status["name"]));
     if state["running"].is_object() && !is_ready {
         let finding = Finding::new(Kind::Readiness, "is running, and not ready".to_owned(), warning);
         return Some(Finding { log: starts.last().copied(), ..finding });
@@ -92,7 +92,8 @@ fn from_status<'a>(pod: &Value, status: &Value, starts: &[&'a ContainerLog], eve
 fn from_disk<'a>(starts: &[&'a ContainerLog]) -> Option<Finding<'a>> {
     let (last, (log, (code, reason))) =
         (starts.last()?, starts.iter().rev().find_map(|log| Some((*log, log.exit.as_ref()?)))?);
-    let finding = has_crashed(*code, reason).then(|| crash(*code, reason, last.restarts, false, Some(log)))?;
+    let back = last.exit.is_none().then_some("ran again");
+    let finding = has_crashed(*code, reason).then(|| crash(*code, reason, last.restarts, back, Some(log)))?;
     let text = format!("pod {}/{} ({}) {}", log.namespace, log.pod, log.container, finding.text);
     Some(Finding { group: text.clone(), text, ..finding })
 }
@@ -101,15 +102,16 @@ fn has_crashed(code: i64, reason: &str) -> bool {
     reason == "OOMKilled" || code != 0 && reason != WENT_WITH_NODE
 }
 
-fn crash<'a>(code: i64, reason: &str, restarts: u64, is_ready: bool, log: Option<&'a ContainerLog>) -> Finding<'a> {
+/// `back` says how far it is known to have recovered.
+fn crash<'a>(code: i64, reason: &str, restarts: u64, back: Option<&str>, log: Option<&'a ContainerLog>) -> Finding<'a> {
     let (kind, what) = match reason {
         "OOMKilled" => (Kind::Memory, "was killed for memory (OOMKilled)".to_owned()),
         _ => (Kind::Crash, format!("exited with {code}")),
     };
-    let (kind, text) = match (restarts, is_ready) {
+    let (kind, text) = match (restarts, back) {
         (0, _) => (kind, what),
-        (_, false) => (kind, format!("is crashing ({}): it {what}", counted(restarts, "restart"))),
-        (_, true) => (Kind::Restart, format!("{what}, and is ready again after {}", counted(restarts, "restart"))),
+        (_, None) => (kind, format!("is crashing ({}): it {what}", counted(restarts, "restart"))),
+        (_, Some(back)) => (Kind::Restart, format!("{what}, and {back} after {}", counted(restarts, "restart"))),
     };
     Finding { log, ..Finding::new(kind, text, [""; 0]) }
 }
