@@ -96,6 +96,17 @@ fn pods_that_are_well_on_their_way_done_deleted_or_back_from_a_power_loss_are_no
 }
 
 #[test]
+fn a_container_gets_no_warning_that_is_about_another() {
+    let mut cluster = with_pods([pod("a", json!({ "state": { "running": {} } }))]);
+    for (version, container) in [(1, "app"), (2, "other-app")] {
+        let mut event = event("a", version, "Warning", "Unhealthy", container);
+        event["involvedObject"]["fieldPath"] = format!("spec.containers{{{container}}}").into();
+        cluster.events.push(event);
+    }
+    assert_eq!(shown(&cluster), ["readiness: pod prod/a is running, and not ready | app"]);
+}
+
+#[test]
 fn the_pods_of_one_owner_are_named_once_for_each_thing_that_is_amiss() {
     let owned = |name, state| {
         let mut pod = pod(name, json!({ "state": state }));
@@ -171,7 +182,9 @@ fn with_no_api_server_the_nodes_disks_tell() {
         api_errors: vec![("first".into(), "a warning\nconnection refused\n".into())],
         logs: vec![
             log("api", 2, Some((1, "Error"))),
-            log("api", 3, None),
+            log("api", 3, Some((1, "Error"))),
+            log("once", 0, Some((2, "Error"))),
+            log("once", 1, None),
             log("rebooted", 0, Some((255, "Unknown"))),
             log("well", 0, None),
         ],
@@ -181,7 +194,8 @@ fn with_no_api_server_the_nodes_disks_tell() {
         shown(&cluster),
         [
             "api: the API server on first does not answer | connection refused",
-            "crash: pod prod/api (app) is crashing (3 restarts): it exited with 1 | log 2 of api",
+            "crash: pod prod/api (app) is crashing (3 restarts): it exited with 1 | log 3 of api",
+            "restart: pod prod/once (app) exited with 2, and ran again after 1 restart | log 0 of once",
         ]
     );
 }
