@@ -97,7 +97,7 @@ fn an_edit_of_any_input_takes_effect_and_keeps_the_stages_before_it() {
 }
 
 #[test]
-fn faults_branches_sweeps_and_callers_share_the_stages() {
+fn faults_branches_and_sweeps_share_the_stages() {
     let (scratch, project) = (Scratch::new(), Project::default());
     project.write(&scratch, "");
     run(&scratch);
@@ -119,6 +119,9 @@ fn faults_branches_sweeps_and_callers_share_the_stages() {
         assert!((1_000_000_000..=2_000_000_000).contains(&(fault.at_ns - record.setup_ns.unwrap())));
         replay(&scratch, episode);
     }
+    scratch.lockstep(&["run", "episode.toml", "--branch", "s-7"]).ok();
+    assert_eq!(project.check(&scratch, "episode.s-7")[..5], first[..5]);
+    replay(&scratch, "episode.s-7");
 }
 
 #[test]
@@ -183,4 +186,30 @@ fn steps_run_on_any_placement() {
     scratch.lockstep(&["run", "episode.toml", "--hosts", "3", "--spread", "3"]).ok();
     project.check(&scratch, "episode");
     replay(&scratch, "episode");
+}
+
+#[test]
+fn a_search_starts_from_the_stages_and_its_finding_is_shrunk_replayed_and_retried() {
+    let (scratch, project) = (Scratch::new(), Project::default());
+    let fragile = "[[member]]\nname = 'db'\ncommand = ['sh', '-c', '[ -e /up ] && exit {code}; touch /up; sync; sleep 1d']
+        [vars]\ncode = 9
+        [[sweep]]\ncount = 1\nactions = ['freeze', 'restart']\nmembers = ['db']\ngap = ['0.5s', '1s']\nlasting = ['0.1s', '0.2s']\n";
+    project.write(&scratch, fragile.split("[[sweep]]").next().unwrap());
+    run(&scratch);
+    let (first, boot) = (project.check(&scratch, "episode"), scratch.report("episode")["boot"].clone());
+
+    project.write(&scratch, fragile);
+    let search =
+        scratch.lockstep(&["search", "episode.toml", "--first", "--for=1h", "--out", "found", "--json"]).exits(1);
+    let status: Value = serde_json::from_str(search.stdout.lines().last().unwrap()).unwrap();
+    assert_eq!((&status["lost_runs"], &status["findings"][0]["shrunk"]), (&0.into(), &true.into()), "{status}");
+    let found = scratch.shell("dirname found/*/test.stdout");
+    let (found, name) = (found.trim(), found.trim().trim_start_matches("found/"));
+    assert!(first[2..5].iter().all(|line| scratch.read(&format!("{found}/test.stdout")).contains(line)));
+    assert_eq!(serde_json::from_str::<Value>(&scratch.read(&format!("{found}/report.json"))).unwrap()["boot"], boot);
+    scratch.lockstep(&["replay", found, "--out", "again"]).exits(1);
+    assert_eq!(scratch.read(&format!("again/{name}/test.stdout")), scratch.read(&format!("{found}/test.stdout")));
+    for (code, exit) in [("code=9", 1), ("code=0", 0)] {
+        scratch.lockstep(&["retry", found, "episode.toml", "--runs", "3", "--set", code]).exits(exit);
+    }
 }

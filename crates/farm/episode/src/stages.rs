@@ -54,7 +54,9 @@ impl Episode {
     ///
     /// They come before set-up is complete, and so before all its faults and forks.
     pub fn stage_points(&self, trunk: u16) -> Vec<SharedPoint> {
-        let is_own = !self.after_setup || self.fork_at_ns != Some(0) || self.is_derived();
+        // Other hosts could not follow a trunk that took its own seed on its way to a later fork.
+        let forks_late = !self.branches.is_empty() && self.fork_at_ns != Some(0);
+        let is_own = !self.after_setup || forks_late || self.follow.is_some();
         let Some(staged) = self.staged_member().filter(|_| !is_own) else { return Vec::new() };
         let Member { start_ns, ref steps, output_bytes, strace, .. } = self.members[staged];
         let boot = Self {
@@ -62,6 +64,7 @@ impl Episode {
             fork_at_ns: Some(start_ns),
             faults: Vec::new(),
             branches: Vec::new(),
+            as_branch: Vec::new(),
             ..self.outline()
         };
         let Some(past) = Past::of(&boot) else { return Vec::new() };

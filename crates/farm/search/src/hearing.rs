@@ -28,7 +28,12 @@ impl Search {
         cluster: ClusterId,
         record: &Record,
     ) -> bool {
-        let Some(Entry { purpose, ancestor, boot, plan }) = self.under_way.remove(job, branch) else { return false };
+        let Some(Entry { purpose, ancestor, boot, mut plan }) = self.under_way.remove(job, branch) else {
+            return false;
+        };
+        if self.may_start_from_stages() && ancestor.is_none() && record.boot.is_some() {
+            (plan.seed, plan.date_ns) = (record.seed, Some(record.epoch_ns));
+        }
         let setup_ns = record.setup_ns.filter(|_| self.base.after_setup);
         let counted = setup_ns.map(|setup_ns| crate::setup::counted_from(setup_ns, record.clone()));
         let (record, watched) = (counted.as_ref().unwrap_or(record), self.watch.forget(cluster));

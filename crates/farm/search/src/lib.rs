@@ -34,7 +34,7 @@ use ledger::{Ledger, Orphan};
 use lockstep_api::{
     ClusterId, Coverage, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus, WholePlan,
 };
-use lockstep_episode::{Episode, MAX_MUTES};
+use lockstep_episode::{Episode, MAX_MUTES, SharedPoint};
 use lockstep_record::{Assertion, AssertionKind, AssertionTable};
 use lost::Lost;
 use oorandom::Rand64;
@@ -279,6 +279,26 @@ impl Search {
         let mut random = Rand64::new_inc(self.seed.into(), self.jobs_given.into());
         let (sweep, job, plans) = self.explorer.next(&self.base, self.jobs_given, &mut random);
         Some((Purpose::Explore { sweep }, job, plans))
+    }
+
+    /// Whether a job that follows no recording may start from a stage, and so have that boot's seed and date.
+    ///
+    /// A retry's may not, since its conclusion rests on runs that have no install in common.
+    fn may_start_from_stages(&self) -> bool {
+        let Self { base, retry, settings, explorer, .. } = self;
+        let explores = retry.is_none() && settings.goal != Goal::Shrink;
+        explores
+            && base.after_setup
+            && !base.is_derived()
+            && base.staged_member().is_some()
+            && explorer.needs_one_boot()
+    }
+
+    /// Those stages, if the episode was submitted with this seed and date.
+    pub fn stages(&self, seed: Option<u64>, date_ns: Option<u64>) -> Vec<SharedPoint> {
+        let submitted =
+            self.may_start_from_stages().then(|| Episode { seed, date_ns, fork_at_ns: Some(0), ..self.base.clone() });
+        submitted.map(|it| it.stage_points(0)).unwrap_or_default()
     }
 
     /// The runs whose results it has asked to keep.

@@ -49,6 +49,9 @@ impl Job {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Plan {
     pub seed: Option<u64>,
+    /// Set if its boot was a stage's, which has another date than the search.
+    #[serde(default)]
+    pub date_ns: Option<u64>,
     /// In the order of their starts.
     pub spans: Vec<Span>,
     pub forks: Vec<ForkPoint>,
@@ -73,13 +76,22 @@ impl Plan {
     /// The plan of an episode with no branches.
     pub fn of(episode: &Episode) -> Self {
         let spans = pair(&episode.faults, episode.latency_ns);
-        Self { seed: episode.seed, spans, forks: episode.as_branch.clone() }
+        Self { seed: episode.seed, date_ns: None, spans, forks: episode.as_branch.clone() }
     }
 
     /// Its episode, if it has all the faults itself.
     pub fn alone(&self, base: &Episode) -> Episode {
-        let faults = Span::flatten(&self.spans);
-        Episode { faults, seed: self.seed, as_branch: self.forks.clone(), follow: None, ..base.clone() }
+        Episode { follow: None, ..self.with_faults(base, Span::flatten(&self.spans)) }
+    }
+
+    fn with_faults(&self, base: &Episode, faults: Vec<Fault>) -> Episode {
+        let date_ns = self.date_ns.or(base.date_ns);
+        Episode { faults, seed: self.seed, date_ns, as_branch: self.forks.clone(), ..base.clone() }
+    }
+
+    /// One of the same boot.
+    pub fn sibling(&self, spans: Vec<Span>, forks: Vec<ForkPoint>) -> Self {
+        Self { spans, forks, ..*self }
     }
 
     pub fn whole(&self, base: &Episode) -> WholePlan {
@@ -101,7 +113,7 @@ impl Plan {
         let drawn = Span::flatten(&self.spans).into_iter().filter(|fault| fault.at_ns < before_ns);
         let mut faults: Vec<_> = base.faults.iter().cloned().chain(drawn).collect();
         faults.sort_by_key(|fault| fault.at_ns);
-        Episode { faults, seed: self.seed, as_branch: self.forks.clone(), ..base.clone() }
+        self.with_faults(base, faults)
     }
 }
 

@@ -35,7 +35,7 @@ impl Lineage {
 
     /// Takes its later forks from an episode that has had the same ones so far.
     pub fn go_on_as(&mut self, episode: &Episode) {
-        self.forks_to_come = episode.as_branch.iter().skip(self.forks.len()).cloned().collect();
+        self.forks_to_come = Self::new(episode).forks_to_come.into_iter().skip(self.forks.len()).collect();
     }
 
     pub fn expect_forks(&mut self, forks: Vec<ForkPoint>) {
@@ -111,7 +111,7 @@ impl World {
     }
 
     pub(super) fn expect_own_seed(&mut self, at_ns: u64) {
-        self.lineage.forks_to_come.extend(self.fork_to_own_seed(at_ns));
+        self.fork_to_own_seed(at_ns).into_iter().for_each(|fork| self.lineage.forks_to_come.push_front(fork));
     }
 
     fn fork_to_own_seed(&self, at_ns: u64) -> Option<ForkPoint> {

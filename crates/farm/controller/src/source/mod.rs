@@ -121,6 +121,11 @@ pub trait Source: Send {
     /// Whether a later leader can go on with the jobs that are under way. If not, nothing is stored about them.
     fn resumes(&self) -> bool;
 
+    /// Whether a job that starts from another's trunk goes on with its own seed.
+    fn gives_own_seeds(&self) -> bool {
+        true
+    }
+
     /// A job that an earlier leader began, if it is still wanted. [`Source::next`] will not give it.
     fn resume(&mut self, root: Slot) -> Option<Job>;
 

@@ -85,6 +85,9 @@ pub struct Searching {
     search: Search,
     /// No job starts from a trunk, or leaves one.
     fresh: bool,
+    /// Where the jobs that follow no recording start. If none is kept, they boot with the search's own seed.
+    stages: Vec<SharedPoint>,
+    seed: Option<u64>,
     /// How it ended, if a later copy of the store saw it to its end.
     ended: Option<SearchStatus>,
     was_cancelled: bool,
@@ -105,6 +108,7 @@ impl Searching {
         date_ns: u64,
         fresh: bool,
     ) -> Self {
+        let Episode { seed: given_seed, date_ns: given_date_ns, .. } = episodes[episodes.len() - 1];
         episodes.iter_mut().for_each(|episode| episode.settle(seed, date_ns));
         let (first, last) = (&episodes[0], &episodes[episodes.len() - 1]);
         let mut search = Search::new(last.clone(), settings, derive_seed(last.seed.unwrap_or(seed), "search"));
@@ -116,6 +120,8 @@ impl Searching {
             generation: 0,
             line: rand::random(),
             past: Vec::new(),
+            stages: if fresh { Vec::new() } else { search.stages(given_seed, given_date_ns) },
+            seed: last.seed,
             search,
             fresh,
             ended: None,
@@ -145,11 +151,18 @@ impl Source for Searching {
     fn next(&mut self) -> Option<Job> {
         let (job, next) = self.search.next(self.elapsed())?;
         let (stops_ns, boot) = (next.stops_ns().filter(|_| !self.fresh), next.boot(job));
-        let lockstep_search::Job { episode, follow } = next;
+        let lockstep_search::Job { mut episode, follow } = next;
         let key = stops_ns.and_then(|_| episode.boot_key(boot));
+        let mut points = Vec::from_iter(key.map(|key| SharedPoint::at(0, key)));
+        if key.is_some() {
+            // The recording may pass through it.
+            points.extend(self.stages.last().map(|last| SharedPoint { takers: Some(0), ..*last }));
+        } else if follow.is_none() && !self.stages.is_empty() {
+            (points, episode.seed) = (self.stages.clone(), self.seed);
+        }
         Some(Job {
             rank: job,
-            points: Vec::from_iter(key.map(|key| SharedPoint::at(0, key))),
+            points,
             stops_ns,
             root: Slot { job, trunk: 0, branch: None },
             file: 0,
@@ -177,6 +190,11 @@ impl Source for Searching {
             ended.findings = self.search.status(elapsed).findings;
         }
         if keeps { Keep::Run } else { Keep::Nothing }
+    }
+
+    /// Its branches differ by their names, and later jobs need only the boot's seed to follow them.
+    fn gives_own_seeds(&self) -> bool {
+        false
     }
 
     fn keeping(&self) -> Keeping {

@@ -66,7 +66,7 @@ impl Rules {
         &self,
         base: &Episode,
         number: u32,
-        seed: Option<u64>,
+        boot: &Plan,
         calm: bool,
         random: &mut Rand64,
     ) -> (Job, Vec<Plan>) {
@@ -75,7 +75,7 @@ impl Rules {
             self.add_blindly(&mut spans, if calm && nth == 0 { 0 } else { usize::MAX }, base, random);
             spans
         };
-        let trunk = Plan { seed, spans: Vec::new(), forks: base.as_branch.clone() };
+        let trunk = boot.sibling(Vec::new(), base.as_branch.clone());
         let (episode, plans) =
             fork(base, number, &trunk, 0, self.fork_at_ns, (0..BRANCHES_PER_JOB).map(branch).collect());
         (Job { episode, follow: None }, plans)
@@ -154,7 +154,7 @@ impl Aim<'_> {
         let (keys, branches): (Vec<_>, Vec<_>) = drawn.take(BRANCHES_PER_JOB as usize).unzip();
 
         let forks = plan.forks.iter().filter(|fork| fork.at_ns <= from_ns).cloned().collect();
-        let trunk = Plan { seed: plan.seed, spans: kept.to_vec(), forks };
+        let trunk = plan.sibling(kept.to_vec(), forks);
         let (episode, plans) = fork(base, number, &trunk, from_ns + 1, None, branches);
         let last_fork_ns = episode.branches.iter().map(|branch| episode.fork_time_ns(branch)).max();
         let job = last_fork_ns.map(|at_ns| Job { episode, follow: self.run.follow_until(at_ns.min(until_ns)) });
@@ -240,7 +240,7 @@ fn fork(
             faults,
             trunk: 0,
         };
-        plans.push(Plan { seed: trunk.seed, spans, forks: episode.only_branch(&branch).as_branch });
+        plans.push(trunk.sibling(spans, episode.only_branch(&branch).as_branch));
         episode.branches.push(branch);
     }
     (episode, plans)

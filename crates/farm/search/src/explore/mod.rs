@@ -169,6 +169,11 @@ impl Explorer {
         self.states.len()
     }
 
+    /// No sweep asks for several `trunks`.
+    pub fn needs_one_boot(&self) -> bool {
+        self.rules.iter().all(|rules| rules.sweep.trunks <= Some(1))
+    }
+
     pub fn bounds(&self, sweep: usize) -> Bounds {
         self.rules[sweep].bounds()
     }
@@ -191,7 +196,7 @@ impl Explorer {
                 && *branches + BRANCHES_PER_JOB <= BRANCHES_PER_TRUNK
             {
                 *branches += BRANCHES_PER_JOB;
-                let (job, plans) = rules.blind_job(base, number, run.plan.seed, false, random);
+                let (job, plans) = rules.blind_job(base, number, &run.plan, false, random);
                 return (sweep, Job { follow: run.follow_until(rules.start_ns()), ..job }, plans);
             }
             self.boots += 1;
@@ -201,7 +206,7 @@ impl Explorer {
                 trunk => base.seed.map(|seed| derive_seed(seed, &format!("trunk {trunk}"))),
             };
             // A run with no faults shows what is ordinary, and is the best state for it.
-            let (job, plans) = rules.blind_job(base, number, seed, boot % 4 == 0, random);
+            let (job, plans) = rules.blind_job(base, number, &Plan { seed, ..Plan::default() }, boot % 4 == 0, random);
             (sweep, job, plans)
         })
     }

@@ -167,7 +167,7 @@ impl Target {
         });
         let mut forks = Vec::from_iter(self.forks.iter().cloned().chain(moved));
         forks.sort_by_key(|fork| fork.at_ns);
-        Plan { seed: aimed.seed, spans: aimed.spans.clone(), forks }
+        Plan { seed: aimed.seed, date_ns: None, spans: aimed.spans.clone(), forks }
     }
 
     /// The lines that the next fault will look for, and about when.

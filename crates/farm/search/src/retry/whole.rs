@@ -24,7 +24,7 @@ impl Whole {
     pub fn plan(&self, seed: Option<u64>, latency_ns: u64) -> Plan {
         let optional = |fault| Fault { optional: true, by_caller: false, ..fault };
         let faults = Vec::from_iter(Span::flatten(&self.0.spans).into_iter().map(optional));
-        Plan { seed, spans: pair(&faults, latency_ns), forks: self.0.forks.clone() }
+        Plan { seed, date_ns: None, spans: pair(&faults, latency_ns), forks: self.0.forks.clone() }
     }
 
     /// Tells of the first written fault that a run of the plan needs for a pass, and has not met.

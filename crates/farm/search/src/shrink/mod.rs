@@ -117,7 +117,7 @@ impl Shrinker {
     pub fn next(&mut self, base: &Episode) -> Option<(Ticket, Job, Plan)> {
         let next = self.waiting.pop_front().map(|edit| self.spell_out(base, edit))?;
         let (best, ticket) = (&self.best.run, Ticket(self.round, self.given));
-        let plan = Plan { spans: next.spans.clone(), seed: best.plan.seed, forks: best.plan.forks.clone() };
+        let plan = best.plan.sibling(next.spans.clone(), best.plan.forks.clone());
         self.under_way.insert(self.given, next);
         self.given += 1;
         let (before, episode) = (Span::flatten(&best.plan.spans), plan.alone(base));

@@ -380,10 +380,12 @@ impl<'a> Round<'a> {
         let is_roomy = |prefix: &Prefix| self.plan.has_room_among(processes(prefix), &hosts[0], demand);
         let mut prefix = queue_of(self.farm, batch).prefix(root).filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
-        let (queued_since, keeping) = (queue.since, queue.source.keeping());
+        let (queued_since, keeping, has_own_seed) =
+            (queue.since, queue.source.keeping(), queue.source.gives_own_seeds());
         let open = queue.open_mut(root).expect("it is waiting");
         let Job { ref episode, file, mut seed, mut date_ns, ancestor, .. } = open.job;
-        let (own_seed, kind, mut head) = (open.job.points.first().map(|_| seed), open.kind, None);
+        let (own_seed, kind, mut head) =
+            (open.job.points.first().filter(|_| has_own_seed).map(|_| seed), open.kind, None);
         let (episode, mut past) = (episode.clone(), ancestor.map_or(Past::AsSubmitted, Past::Ancestor));
         let until_ns = open.pending.first().map(|(fork_ns, _)| *fork_ns).filter(|_| open.is_trunk(root));
         if let Some(fork_ns) = until_ns {

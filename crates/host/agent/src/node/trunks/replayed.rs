@@ -14,7 +14,7 @@ use crate::{
     Command, Part, PartSpec, State,
     node::{Node, parts::ForkLineage},
 };
-use lockstep_api::ClusterId;
+use lockstep_api::{ClusterId, link::Prefix};
 use lockstep_episode::{Episode, Fault, ForkPoint, PrefixKey};
 use std::{
     sync::Arc,
@@ -76,6 +76,7 @@ impl Node {
             keep(label.at_ns, &paused, label.memory_bytes, label.cost);
             latest = Some((label.at_ns, paused));
         }
+        latest = latest.or_else(|| Some((0, self.stage_on_the_way(lineage.prefix.as_ref()?, spec)?)));
         for at_ns in stops_ns {
             if !(next_ns(&latest)..leaves_ns).contains(&at_ns) {
                 continue;
@@ -93,6 +94,13 @@ impl Node {
             }
         }
         self.go_on_from(&latest?.1, spec).await
+    }
+
+    /// A kept stage of the boot that a launch follows. A copy is refused unless the recording does begin as that ran.
+    fn stage_on_the_way(&self, prefix: &Prefix, spec: &PartSpec) -> Option<Arc<Paused>> {
+        let key = prefix.points.last().filter(|point| point.steps.is_some())?.key;
+        let is_it = |trunk: &&Trunk| trunk.key == key && trunk.boot.epoch_ns == spec.epoch_ns;
+        Some(self.state.lock().trunks.iter().find(is_it)?.paused.clone())
     }
 
     /// The last one before a time that has had an episode's past. Those on the way to it count as used too.
