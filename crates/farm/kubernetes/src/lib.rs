@@ -11,6 +11,8 @@ mod node_image;
 mod outside;
 mod patches;
 mod software;
+#[cfg(test)]
+mod stage_tests;
 mod steps;
 mod supply;
 #[cfg(test)]
