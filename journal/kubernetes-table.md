@@ -18,7 +18,7 @@ An episode that counts from `setup_complete` shares no boot, since a kept trunk 
 install ends, and a sweep breaks the install itself. Neither suits all, and the meaning of `at` cannot be changed later.
 
 So faults count from the end of the install, which is the meaning that will last. An episode with no faults, branches or sweeps has no times to count, and gets a fixed `fork_at`
-at which the registry and the test start. That covers suites that ask for their faults from inside. One control plane and a worker are ready at about 30 s, and three at about 50 s.
+at which the registry and the test start. That covers suites that ask for their faults from inside. [Stages](stages.md) later served all episodes. One control plane and a worker are ready at about 30 s, and three at about 50 s.
 
 ## Keeping the boot with no `date`
 
