@@ -74,6 +74,19 @@ class Clue(BaseModel, frozen=True):
     lines: list[str]
 
 
+class HistoryReport(BaseModel, frozen=True):
+    """A history as it was last checked. Its errors and anomalies come with their counts, the gravest anomaly first."""
+
+    name: str
+    model: str
+    level: str
+    done: int
+    failed: int
+    unknown: int
+    errors: list[tuple[str, int]]
+    anomalies: list[tuple[str, int]]
+
+
 class Report(BaseModel, frozen=True):
     """How an episode went, as in ``report.json``."""
 
@@ -116,6 +129,7 @@ class Report(BaseModel, frozen=True):
     drawn_faults: dict[str, bool] = {}
     untried: bool = False
     assertions: list[Assertion] = []
+    histories: list[HistoryReport] = []
     seed: int | None = None
     date: str | None = None
     digest: str | None = None

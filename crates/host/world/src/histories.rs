@@ -16,6 +16,8 @@ const MAX_HISTORIES: usize = 10_000;
 /// How many of a member's histories its record tells of.
 const MAX_REPORTS: usize = 16;
 const SENT_BYTES: usize = 256 << 10;
+const JOINED: &str =
+    "Several members share this history. If their stores are separate, give each `History` its own name.";
 
 /// What all parts must hear of a member's history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -283,14 +285,17 @@ impl World {
         self.members.iter_mut().for_each(|member| member.record.histories.retain(|report| report.name != name));
         let history = self.histories.by_name.entry(name.clone()).or_default();
         history.doubt = None;
-        let mut texts = Vec::new();
+        // Such histories were once checked apart, so their members may mean different stores.
+        let has_instances = history.logs.values().flatten().any(|(instance, _)| !instance.is_empty());
+        let (advice, mut texts) = (has_instances.then_some(JOINED), Vec::new());
         for log in history.logs.values_mut().flat_map(|logs| logs.values_mut()) {
             log.unchecked_ns.take_if(|unchecked_ns| *unchecked_ns <= at_ns);
             // A later check may have begun to send more.
             texts.push(&log.text.as_bytes()[..log.text.rfind('\n').map_or(0, |end| end + 1)]);
         }
         let Some(slot) = slot else { return };
-        for judgement in kept::judge(&texts, at_ns, Settings::default(), faults) {
+        for mut judgement in kept::judge(&texts, at_ns, Settings::default(), faults) {
+            judgement.anomalies.iter_mut().for_each(|anomaly| anomaly.explanation.extend(advice.map(str::to_owned)));
             self.report(slot, &judgement);
             self.conclude(slot, at_ns, &name, judgement, false);
         }
