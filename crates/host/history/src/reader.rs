@@ -7,7 +7,8 @@ use crate::{
     syntax::{Dialect, Stop, Tape},
     value::{IndexMap, IndexSet, Value},
 };
-use rayon::prelude::*;
+use itertools::izip;
+use std::sync::OnceLock;
 
 /// What one thread parses at a time.
 const PIECE_BYTES: usize = 128 << 10;
@@ -28,7 +29,7 @@ pub struct Reader {
     /// The names whose instances are one history.
     joined: IndexSet<String>,
     /// By name and instance.
-    histories: IndexMap<(String, String), History>,
+    histories: IndexMap<(String, Option<String>), History>,
     latest: usize,
     /// Those of the lines that hold one key's whole history.
     of_keys: IndexMap<String, Judgement>,
@@ -95,18 +96,25 @@ impl Reader {
         // Pieces are cut at lines' ends. That was right as long as each one ends with a whole operation.
         let mut end = 0;
         if self.is_parallel {
-            let tapes: Vec<_> = pieces(text).into_par_iter().map(|piece| Tape::parse(piece, dialect)).collect();
-            let whole = &tapes[..tapes.iter().take_while(|tape| tape.stop.is_none()).count()];
-            let lines: Vec<_> = whole.par_iter().map(lines_of).collect();
-            for (tape, lines) in whole.iter().zip(lines) {
-                end += self.take_tape(tape, lines)?;
-            }
+            let pieces = pieces(text);
+            let tapes = Vec::from_iter(pieces.iter().map(|_| OnceLock::new()));
+            let lines = Vec::from_iter(pieces.iter().map(|_| OnceLock::new()));
+            // This thread takes each piece while the others parse those after it.
+            rayon::in_place_scope_fifo(|scope| {
+                for (piece, tape, lines) in izip!(pieces, &tapes, &lines) {
+                    scope
+                        .spawn_fifo(move |_| _ = lines.set(lines_of(tape.get_or_init(|| Tape::parse(piece, dialect)))));
+                }
+                let parsed = tapes.iter().zip(&lines).map(|(tape, lines)| (tape.wait(), lines.wait()));
+                let mut whole = parsed.take_while(|(tape, _)| tape.stop.is_none());
+                whole.try_for_each(|(tape, lines)| self.take_tape(tape, lines).map(|used| end += used))
+            })?;
         }
         let tape = Tape::parse(&text[end..], dialect);
-        Ok(end + self.take_tape(&tape, lines_of(&tape))?)
+        Ok(end + self.take_tape(&tape, &lines_of(&tape))?)
     }
 
-    fn take_tape(&mut self, tape: &Tape, lines: Vec<Line>) -> Result<usize, String> {
+    fn take_tape(&mut self, tape: &Tape, lines: &[Line]) -> Result<usize, String> {
         let bytes = tape.source.as_bytes();
         for (line, &(_, start)) in lines.iter().zip(&tape.operations) {
             self.take_line(line).map_err(|why| self.at_line(&bytes[..start as usize], &why))?;
@@ -129,12 +137,13 @@ impl Reader {
             Some(name) if let Some(name) = name.text() => name,
             Some(whole) => return self.take_key(whole),
         };
-        let instance = line.instance.and_then(Value::text).filter(|_| !self.joined.contains(name)).unwrap_or_default();
-        if self.histories.get_index(self.latest).is_none_or(|(key, _)| (&*key.0, &*key.1) != (name, instance)) {
+        let instance = line.instance.and_then(Value::text).filter(|_| !self.joined.contains(name));
+        if self.histories.get_index(self.latest).is_none_or(|(key, _)| (&*key.0, key.1.as_deref()) != (name, instance))
+        {
             if self.histories.len() >= MAX_HISTORIES {
                 return Err(format!("there are over {MAX_HISTORIES} histories"));
             }
-            let entry = self.histories.entry((name.to_owned(), instance.to_owned()));
+            let entry = self.histories.entry((name.to_owned(), instance.map(str::to_owned)));
             self.latest = entry.index();
             entry.or_insert_with(|| History::new(self.settings));
         }

@@ -157,10 +157,11 @@ impl Lists {
         self.seen.clear();
         Line::list(Some(value))?.for_each(|element| self.seen.push(atoms.of(element)));
         let Key { list, reader, .. } = &mut self.keys[key as usize];
-        if let Some(more) = self.seen.strip_prefix(&list[..]).filter(|more| !more.is_empty()) {
-            list.extend_from_slice(more);
+        let agrees = self.seen.iter().zip(&*list).all(|(one, other)| one == other);
+        if agrees && self.seen.len() > list.len() {
+            list.extend_from_slice(&self.seen[list.len()..]);
             *reader = id;
-        } else if !list.starts_with(&self.seen) {
+        } else if !agrees {
             let place = self.strays.len() as u32;
             self.strays.extend((self.strays.len() < MAX_STRAY_READS).then(|| (id, key, self.seen.clone())));
             return Ok(Action::Stray(place));
