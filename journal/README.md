@@ -102,6 +102,8 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [When a killed verdict member fails its episode](killed-verdict-member.md)
 - [Where a history is checked](history-checker.md)
 - [Histories that prove nothing](histories-that-prove-nothing.md)
+- [Joining histories](joining-histories.md)
+- [Checking transactions](checking-transactions.md)
 - [Serving Antithesis's SDKs](antithesis-sdks.md)
 - [Running Compose files](compose.md)
 - [Volumes that members share](shared-volumes.md)

@@ -11,5 +11,5 @@ Guessing from `ConnectionRefusedError` was rejected: a client library may have s
 
 **Two members** could not simply be joined. A history is checked as it is handed over, so that a search stops at the failure. If the reader hands over first,
 it has read a value that nobody has yet written, and the run would fail falsely. A join must therefore put every check off until the verdict, and carry the operations between hosts.
-That belongs with a checker that takes whole histories. Until then the cautious answer stands: every host hears of each name that a member uses, and a second member makes the run `incomplete`.
+That belongs with a checker that takes whole histories. [That came later](joining-histories.md), and for lines that hold a whole key the cautious answer stands: every host hears of each name that a member uses, and a second member makes the run `incomplete`.
 It goes by the name alone. To go by keys would take a stop of the cluster for each key.

@@ -1,0 +1,65 @@
+# Checking transactions
+
+**Problem.** The checker knew only registers. Given each list's length as a register, it passed PostgreSQL at READ COMMITTED, where an Elle-style checker found 238 anomalies.
+
+**Options.** Elle itself needs a JVM and is on Clojars. The `adya` crate was a day old, had one author, and took 4.8 s and 840 MB for 200,000 transactions.
+So the checker is our own, from Adya's thesis, the Elle paper, and Cerone and Gotsman's condition for snapshot isolation. `petgraph` finds the components.
+
+## What makes it linear
+
+- **A read is kept as a length.** Every read of a key must be a prefix of the longest, so it is compared as it is parsed. Memory goes with the steps, and not with the lists.
+- **Hubs.** "All that ended come before all that begin later" and "all these readers missed all those writers" are quadratic as edges. Each goes through an extra node, and the edge out of that
+  continues the edge into it, so the count of missed writes in a row stays right. A reader that is one of the writers would meet itself through the hub, so it gets direct edges.
+- **The verdict needs no search.** Each level is one question about components. For snapshot isolation the graph has two states for each node: whether the walk has just missed a write.
+  Only the *shortest* cycle, and whether one has a single missed write, is searched for, within 50 steps for each edge. So a budget can change a name from G-single to G-nonadjacent, and never a verdict.
+  Elle's test of `huge-scc.edn` expects its search for G-single-realtime to time out. This finds one in 0.06 s, since components' ranks prune the search.
+- **One parser for JSON and EDN,** into a flat tape. The text is cut at lines' ends for all cores. That is right just if each piece ends with a whole operation, which is checked, and the rest is otherwise parsed in one piece.
+  `serde_json` with an EDN crate would have meant two trees of allocated values. That was argued, and not measured.
+
+The figures are of the crate's reader in a release build, fed as `check-history` feeds it, on four cores of a machine with a load of 100 to 120. The history is a sound one of 306 bytes a transaction, checked as strictly serializable.
+
+| transactions | 3974063b | now | memory |
+|---|---|---|---|
+| 100,000 | | 0.22 s | 104 MiB |
+| 1,000,000 | 3.3 s | 2.1 s | 438 MiB |
+| 10,000,000 | | 23 s | 3.3 GiB |
+
+A million of a read-committed store, with 80,000 anomalies, take 2.0 s. About half of the time is the graph, on one core, so more cores will gain little.
+The first version parsed a block and then took it, by turns. And a tenth of its time was `memcmp` on *empty* slices, such as the name of an instance that is absent.
+
+## One cause for one bug
+
+A long run of one bug shows many anomalies, and a short run few. The cause is the first in a fixed order, so that a shrink keeps it. **A wrong guess:** G1b came before
+`incompatible-order`. A simulated store that forgets the end of a list then had G1b as its cause, since it sometimes forgets half of a transaction.
+For read-write registers, ordering reads by time makes any stale read look like G0, so those edges are added only if nothing else was found.
+
+## Evidence
+
+20,000 drawn histories of up to six transactions get the verdict of a search of all orders, at eight levels. Snapshot isolation is exact only if a last read shows the order of all appends, and is otherwise only tested for no false alarm.
+`rw-register` raises no false alarm on the same histories, and finds 16,303 of the 22,804 faults that the lists show. Seven planted mistakes in the checkers were each caught.
+
+| public histories | same | differ |
+|---|---|---|
+| Knossos, 120 registers | 116 | 4 |
+| elle-cli, 7 registers and 2 sets | 9 | |
+| elle-cli, 32 list-append | 28, with the same anomalies | 2 in verdict, 2 in names |
+| elle-cli, 25 rw-register | 16, with the same anomalies | 5 in verdict, 4 in names |
+| elle-cli, 4 banks | 3 | 1 |
+| Elle's own 5 | 3; its test states no answer for `small-slow-scc` | 1 |
+
+Nine more of elle-cli's are of models that we lack, as are Knossos's mutexes and its multi-register. The differences:
+
+- **They pass, and we say `incomplete`** (10). Four of Knossos's `mongodb-v0-ack-rollback` have no completed operation. In `list-append-valid-append-only`, `-valid-info-read`, `rw-register-valid-write-only`, `-partial-info`
+  and `-model-snapshot-isolation`, no completed read sees another's write. `bank-neg` has no transfer.
+- **They pass, and we find `unexpected-value`** (3). `rw-register`, `rw-register-keys-wfr-valid` and Elle's `cyclic-versions`, which is an excerpt, read values that nobody wrote. Elle lets that go.
+  It is also our name for `rw-register-keys-linearizable-anomaly`, where Elle has `cyclic-versions`.
+- **Names.** `duplicate-elements` is `duplicate`, and we drop the `-item` of G-single. In `list-append-anomaly-incompatible-order` Elle adds a G1c-realtime, where we infer nothing from the read that disagrees.
+  `rw-register-anomaly-lost-update` also has a G-single, since time orders its writes. `-keys-sequential-anomaly` is G1c-process and not -realtime, the weaker of two orders that suffice.
+  In `-model-strong-snapshot` we name the cycle that Elle only says exists.
+
+PostgreSQL 15, through two power losses, has G-single, lost updates, unrepeated reads and G2-item at READ COMMITTED, only G2-item at REPEATABLE READ, and nothing at SERIALIZABLE.
+
+## The queue's example
+
+The weak setting was first a classic queue of RabbitMQ 3.10.8. After a power loss that server often never served again, which the history reported as `late-recovery`: with persistent messages in 2 of 4 runs, where the one that was examined crashed in
+`rabbit_queue_index:scan_queue_segments`, and with a queue that was not durable in 3 of 8. That was not confirmed on plain Linux. A quorum queue came back in every run, so the example now turns publishers' confirms off.
