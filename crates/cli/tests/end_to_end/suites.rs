@@ -214,6 +214,35 @@ func BenchmarkPut(b *testing.B) {{}}"#,
 }
 
 #[test]
+fn go_runs_in_a_script_with_only_the_modules_that_the_project_needs() {
+    let test =
+        "package kv\nimport (\"testing\"; \"example.org/used\")\nfunc TestPut(t *testing.T) { t.Log(used.Name) }";
+    let files = [("go.mod", "module example.org/kv\ngo 1.21\nrequire example.org/used v1.0.0"), ("kv_test.go", test)];
+    let mut scratch = Scratch::project("", &files);
+    let publish = r#"
+import os, zipfile
+for name in ["used", "unused"]:
+    folder, module = f"proxy/example.org/{name}/@v", f"module example.org/{name}\n"
+    os.makedirs(folder)
+    open(f"{folder}/v1.0.0.mod", "w").write(module)
+    open(f"{folder}/v1.0.0.info", "w").write('{"Version": "v1.0.0"}')
+    with zipfile.ZipFile(f"{folder}/v1.0.0.zip", "w") as archive:
+        archive.writestr(f"example.org/{name}@v1.0.0/go.mod", module)
+        archive.writestr(f"example.org/{name}@v1.0.0/a.go", f'package {name}\nconst Name = "from {name}"')"#;
+    scratch.write("publish.py", publish).shell(
+        "python3 publish.py; export GOPROXY=file://$PWD/proxy GOMODCACHE=$PWD/modules GOSUMDB=off GOFLAGS=-modcacherw
+        go mod download example.org/unused@v1.0.0; cd project; go mod tidy",
+    );
+    scratch.set_env("GOMODCACHE", &scratch.path("modules").display().to_string());
+    scratch.set_env("GOPROXY", "off");
+    scratch.test(&["--", "sh", "-ec", "ls $GOMODCACHE/example.org; go test -x -v ."]).exits(0);
+    let printed = scratch.stdout("episode", "test");
+    assert!(printed.starts_with("used@v1.0.0\n=== RUN") && printed.contains("from used"), "{printed}");
+    let steps = scratch.read("out/episode/test.stderr");
+    assert!(steps.contains("/link ") && !steps.contains("/compile "), "{steps}");
+}
+
+#[test]
 fn cargo_compiles_outside_and_gives_its_own_outcomes() {
     let tests = r#"
         #[test] fn put() { assert!(std::process::Command::new(env!("CARGO_BIN_EXE_kv")).status().unwrap().success()) }

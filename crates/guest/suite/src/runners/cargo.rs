@@ -2,7 +2,7 @@
 
 use super::{Ended, Listed};
 use crate::process::{self, arguments, command};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use lockstep_suite_plan::{Choice, Program};
 use memchr::memmem;
 
@@ -25,16 +25,17 @@ fn split(program: &Program) -> [Vec<&str>; 2] {
 }
 
 pub fn list(program: &Program, contents: &[u8]) -> Result<Listed> {
+    let whole = vec![(if program.name.is_empty() { &program.words[0] } else { &program.name }.clone(), Choice::All)];
     // A harness of its own may take any flag for a reason to run.
     if memmem::find(contents, b"RUST_TEST_THREADS").is_none() {
-        return Ok(vec![(program.name.clone(), Choice::All)]);
+        return Ok(whole);
     }
     let lines = process::listing(&mut command(program, split(program).concat().into_iter().chain(["--list"])))?;
     let names = lines.iter().filter_map(|line| line.strip_suffix(": test").or(line.strip_suffix(": benchmark")));
     let listed = Vec::from_iter(names.map(|name| (name.to_owned(), Choice::Cargo)));
     let totals = lines.last().into_iter().flat_map(|line| line.split(' ').flat_map(str::parse::<usize>));
-    ensure!(listed.len() == totals.sum::<usize>(), "`{}` did not list its tests as Rust does", program.words[0]);
-    Ok(listed)
+    let has_totals = lines.last().is_some_and(|line| line.contains(" benchmark"));
+    Ok(if has_totals && listed.len() == totals.sum::<usize>() { listed } else { whole })
 }
 
 pub fn run(program: &Program, name: &str) -> Result<Ended> {

@@ -64,7 +64,8 @@ fn functions(contents: &[u8]) -> HashSet<&[u8]> {
 fn name_in<'a>(line: &'a str, functions: &HashSet<&[u8]>) -> Option<&'a str> {
     let is_name = |end: &&str| {
         let rest = PREFIXES.iter().find_map(|prefix| end.strip_prefix(prefix));
-        rest.is_some_and(|rest| !rest.starts_with(char::is_lowercase)) && *end != "TestMain"
+        // A `TestMain` that takes a `*testing.T` is a test like any other.
+        rest.is_some_and(|rest| !rest.starts_with(char::is_lowercase)) && (*end != "TestMain" || *end == line)
     };
     line.char_indices().map(|(at, _)| &line[at..]).filter(is_name).find(|end| functions.contains(end.as_bytes()))
 }
@@ -132,7 +133,7 @@ mod tests {
     #[test]
     fn only_a_function_of_the_program_is_a_name() {
         let functions = functions(b"kv.TestPut\0kv.TestTestPut\0kv.TestMain\0kv.Testing\0");
-        let lines = ["TestPut", "starting...TestTestPut", "TestCluster", "TestMain", "Testing"];
+        let lines = ["TestPut", "starting...TestTestPut", "TestCluster", "in TestMain", "Testing"];
         assert_eq!(
             lines.map(|line| name_in(line, &functions)),
             [Some("TestPut"), Some("TestTestPut"), None, None, None]
