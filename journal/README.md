@@ -92,6 +92,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [A release archive and a container image](archive-and-image.md)
 - [A node that shuts down in order](graceful-node-shutdown.md)
 - [What the Kubernetes table still lacks](kubernetes-next.md)
+- [A team's own suite, with a fork for each test](suites.md)
 - [The stock cluster's images come unpacked](unpacked-images.md)
 - [Following log files, and signalling processes](following-and-signalling.md)
 

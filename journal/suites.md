@@ -1,0 +1,61 @@
+# A team's own suite, with a fork for each test
+
+**Problem.** A suite that drives a cluster from outside gains no time, since its connections hold the clock. The same files ran 3.5 times as fast inside, but getting them there was hand work:
+`[test]` needed `[kubernetes]`, a guest ran the system's Python in place of the user's, and all tests shared one cluster. The conformance tests were cut into 16 branches by a script.
+
+## Tests are branches
+
+| option | for | against |
+|---|---|---|
+| an episode for each test, with a shared boot | `shrink` and `retry` need nothing | a boot serves only 50 of them, and Compose's episodes share none |
+| a test's name in the stored episode, the fork and the guest's device | exact | three formats change, and every farm needs an upgrade |
+| **a branch for each test, and a table from branches' names to tests in the member's files** | one trunk serves all, on every host, and a farm knows nothing of it | a retry renames its branches |
+
+So a run leaves the test that it started among its results, and `retry` hands that back in a variable. A shrink follows the recording past the fork, and needs nothing.
+
+The first retry listed the tests again and looked its test up by name. The listing's output then became part of the member's last words, and all six runs of the old programs "failed otherwise".
+It would also have run a suite's set-up twice. The result now holds the way to choose the test, too.
+
+A skip has no outcome of its own, since that would change the report's format and every client. The run reaches an assertion, which is in the report even where nothing else is kept.
+The command turns that into `skip`. The farm's page still says `pass`.
+
+## The listing runs inside the cluster
+
+Listing on the user's machine would save a run. But `-test.list` runs `TestMain`, and pytest imports `conftest.py`, and real suites make a cluster there, or use whichever the user's kubeconfig names.
+A lone guest is safe, but such a suite fails in it. So the listing is a whole run, and the tests' run starts from the stage that it has left. Compose's services boot twice.
+
+## A pass needs the runner's word
+
+Every runner exits with 0 when a filter matches nothing, or when a test calls `exit(0)`. So a fork passes only if its runner says that this test has.
+
+| runner | lists by | its word | what could have gone wrong |
+|---|---|---|---|
+| Go | `-test.list` | `--- PASS`, after the mark of `-test.v=test2json` | `TestMain` may print among the names, even on the first one's line. A name counts if the program has such a function. A test can print `--- PASS`, but without the mark |
+| Ginkgo 2 | a dry run's JSON report | the report | A spec that a filter left out is `skipped` too, and differs only in having no message. The report does not say which container is `Ordered`, so the outermost is taken |
+| Ginkgo 1 | a verbose dry run, checked against its own count | its totals | `-ginkgo.reportFile` does nothing in a suite with its own reporters, as Kubernetes' is |
+| pytest | a plugin | the plugin | A name as an argument would be added to the user's paths, and cannot name every parameter. A module that skips itself is a case in pytest's report, and no item |
+| Cargo | `--list` | its totals | A harness of its own may list nothing and exit with 0. It is then one test |
+
+The tests of `suites.rs` compare Go, pytest and Cargo with their own reports from outside, with seeded names. Ginkgo is not among CI's packages. Ginkgo 2.41 and Debian's Ginkgo 1 were compared once in the same way.
+
+## Compiling by the user's own command
+
+Translating the flags of `go test` into those of `go test -c` and of the program means copying a part of Go. Instead the command runs as typed, with `-exec` or Cargo's `runner` set to a script that only notes
+the program, its folder and its arguments. Rust's documentation tests are compiled as they run, so a command that has some is refused. Leaving them out would be a false pass.
+
+## Which toolchain
+
+Sending all that is on `PATH` would be gigabytes: 308 MB for one Python of pyenv, about 250 MB for Go, and more for Rust. Sending too little is worse, since the system's program of that name then runs.
+So the project's files choose the toolchains, and every other program of the shell that is outside the system's folders becomes a link to one that fails and names the key to add.
+
+A user's module cache holds every project's modules. A second cache is filled from it, as from a proxy, and Go compiles into a build cache beside that. The member has both at the same paths, so it only links.
+A small module took 25 s the first time and 9 s the second, at a load of 100. About 6 s of that is a temporary farm unpacking Go.
+
+With Kubernetes, the test keeps the cluster's `kubectl` and `helm` unless `tools` names them. A team that tried the old example counted the machine's own `kubectl`, two releases behind, as a fault.
+
+## What is left
+
+- A search runs the whole command in each branch. It could draw a test for each, once a finding's test survives being renamed.
+- Each fork starts the runner anew, which for pytest with many plugins is 2 s. Forking after the collection would save that.
+- Compose's health checks that only an image declares are not waited for.
+- The `ginkgo` command's own flags are not translated.
