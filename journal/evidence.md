@@ -35,9 +35,12 @@ A webhook is named by the API server's counter of rejections. A request of the t
 
 **Wrong guess: that a crash loop is a container which waits in `CrashLoopBackOff`.** In all the first runs on 1.34 the container was `terminated` at the verdict, with two restarts. So the rule goes by the last exit and the count.
 
+**Wrong guess: that all control planes give the same objects.** The first by name was read. In a run where that one was frozen, it was thawed for its command after the others had asked,
+and by its account a sound node was not ready. Now each notes the revision that it saw, and the earliest counts.
+
 ## Whether `failures` should tell these apart
 
-It does not. All seven planted faults still have one cause there.
+It does not. The planted faults all still have one cause there.
 
 - A clue is true but need not be the cause. Suites make pods that crash or cannot pull on purpose, and a drawn fault leaves others unready at the verdict. One bug would split by the luck of the moment, and show as `new` again and again.
 - A search's branches and spread clusters have no clues, so the same failure would have two fingerprints.

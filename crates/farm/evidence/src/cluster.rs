@@ -2,7 +2,7 @@
 
 use crate::{ContainerLog, FOLDER, TAIL_BYTES, tail};
 use itertools::Itertools;
-use lockstep_node_plan::evidence::{API_ERROR, OBJECTS, WEBHOOKS};
+use lockstep_node_plan::evidence::{API_ERROR, OBJECTS, REVISION, WEBHOOKS};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 
@@ -43,7 +43,10 @@ impl Cluster {
                 .extend(Some((name, tail(&member.join(API_ERROR), TAIL_BYTES))).filter(|it| !it.1.is_empty()));
         }
         cluster.logs.sort();
-        if let Some((member, pods)) = members.iter().find_map(|member| Some((member, list(member, "Pod")?))) {
+        // A node that was thawed for its command has changed the cluster, after the others had asked.
+        let mut earliest =
+            members.iter().sorted_by_cached_key(|it| tail(&it.join(REVISION), TAIL_BYTES).parse::<u64>().ok());
+        if let Some((member, pods)) = earliest.find_map(|member| Some((member, list(member, "Pod")?))) {
             [cluster.events, cluster.claims, cluster.nodes] =
                 ["Event", "PersistentVolumeClaim", "Node"].map(|kind| list(member, kind).unwrap_or_default());
             cluster.pods = Some(pods);
@@ -61,4 +64,22 @@ impl Cluster {
 pub(crate) fn uid_on_node(pod: &Value) -> &str {
     let metadata = &pod["metadata"];
     metadata["annotations"]["kubernetes.io/config.mirror"].as_str().or(metadata["uid"].as_str()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn the_objects_are_the_earliest_that_can_be_read() {
+        let results = tempfile::tempdir().unwrap();
+        for (node, revision, pods) in [("a", "1000", "[1]"), ("b", "999", "[2]"), ("c", "998", "[3")] {
+            let folder = results.path().join(FOLDER).join(node);
+            fs::create_dir_all(folder.join(OBJECTS)).unwrap();
+            fs::write(folder.join(REVISION), revision).unwrap();
+            fs::write(folder.join(OBJECTS).join("Pod.json"), pods).unwrap();
+        }
+        assert_eq!(Cluster::read(results.path()).pods, Some(vec![2.into()]));
+    }
 }

@@ -10,6 +10,8 @@ pub const STATUS_EXTENSION: &str = "status";
 pub const LABELS: &str = "labels.json";
 /// On a control plane, a list in JSON for each kind: `Pod.json`, `Deployment.apps.json` and so on.
 pub const OBJECTS: &str = "objects";
+/// On a control plane, the revision of the cluster's state as its objects were asked for.
+pub const REVISION: &str = "revision.txt";
 /// On a control plane, why it has no objects.
 pub const API_ERROR: &str = "api-error.txt";
 /// On a control plane, its API server's counts of the requests that webhooks have kept out.

@@ -4,7 +4,7 @@ use crate::programs;
 use anyhow::{Context, Result};
 use lockstep_node_plan::{
     API_PORT, Cluster, Node,
-    evidence::{API_ERROR, LABELS, OBJECTS, PODS, STATUS_EXTENSION, WEBHOOKS},
+    evidence::{API_ERROR, LABELS, OBJECTS, PODS, REVISION, STATUS_EXTENSION, WEBHOOKS},
 };
 use serde_json::{Value, json};
 use std::{
@@ -119,9 +119,11 @@ async fn kubectl(node: &Node, words: &[&str]) -> Result<(String, Option<String>)
 
 async fn ask_api(node: &Node, folder: &Path) -> Result<()> {
     // It is one request, where discovery would try again and again.
-    if let (_, Some(complaint)) = kubectl(node, &["get", "--raw=/api/v1/namespaces?limit=1"]).await? {
-        return programs::write(folder.join(API_ERROR), complaint);
-    }
+    let probe: Value = match kubectl(node, &["get", "--raw=/api/v1/namespaces?limit=1"]).await? {
+        (_, Some(complaint)) => return programs::write(folder.join(API_ERROR), complaint),
+        (printed, None) => serde_json::from_str(&printed)?,
+    };
+    programs::write(folder.join(REVISION), probe["metadata"]["resourceVersion"].as_str().unwrap_or_default())?;
     // A cluster with no pods has a list of them too.
     list(node, &MAIN_KINDS, folder, [("Pod".to_owned(), Vec::new())].into()).await?;
     let (metrics, _) = kubectl(node, &["get", "--raw=/metrics"]).await?;

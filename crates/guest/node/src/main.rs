@@ -6,6 +6,7 @@ mod api;
 mod balancer;
 mod credentials;
 mod evidence;
+mod gaps;
 mod hit_pods;
 mod node;
 mod programs;
@@ -54,7 +55,7 @@ async fn run() -> Result<i32> {
             evidence::collect(&cluster, &node, env::args().nth(2).context("name a folder")?.as_ref()).await?
         }
         Plan::Node(cluster, node) => node::run(&cluster, &node).await?,
-        Plan::Balancer(cluster) => balancer::run(&cluster)?,
+        Plan::Balancer(cluster) => gaps::declare().and_then(|()| balancer::run(&cluster))?,
         Plan::Registry(names) => registry::run(&names).await?,
         Plan::Test(cluster, test) => return test::run(&cluster, &test, Vec::from_iter(env::args_os().skip(1))).await,
     }

@@ -1,7 +1,8 @@
 //! The cluster's own images. They share one layer, which the node's image has unpacked, so no node hashes or copies it.
 
-use super::{daemons::MIRRORS, gaps, joining::INIT_CONFIG, releases};
+use super::{daemons::MIRRORS, joining::INIT_CONFIG, releases};
 use crate::{
+    gaps,
     programs::{self, ask, command},
     registry::{descriptor, digest, manifest},
 };

@@ -2,7 +2,6 @@
 
 mod balancers;
 mod daemons;
-mod gaps;
 mod images;
 mod joining;
 mod logind;
@@ -34,7 +33,7 @@ const RUN: &str = "/run/lockstep-node";
 
 /// Ends when the machine is to go off, and its pods have stopped.
 pub async fn run(cluster: &Cluster, node: &Node) -> Result<()> {
-    gaps::declare()?;
+    crate::gaps::declare()?;
     fs::metadata(SYSTEM_LAYER)
         .context("this is no node's image that this Lockstep knows: run `lockstep node-image`")?;
     let mut asked_to_stop = signal(SignalKind::terminate())?;

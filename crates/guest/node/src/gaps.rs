@@ -36,10 +36,12 @@ const GAPS: &[&str] = &[
     "/sys/fs/smackfs",
     "/proc/PID/net/ip_tables_names",
     "/proc/PID/net/ip6_tables_names",
-    // The kubelet and containerd describe the machine, and measure pods.
+    // The kubelet, containerd, etcd and HAProxy describe the machine, and measure pods and themselves.
+    "/proc/PID/net/netstat",
+    "/sys/class/dmi/id/*",
+    "/sys/firmware/devicetree/base/model",
     "/proc/PID/limits",
     "/proc/device-tree/*",
-    "/sys/class/dmi/id/product_uuid",
     "/sys/devices/system/cpu/cpu*/cache",
     "/sys/devices/system/cpu/cpu*/cpufreq/cpuinfo_max_freq",
     "/sys/devices/system/edac/mc/",
