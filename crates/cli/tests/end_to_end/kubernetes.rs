@@ -1,5 +1,6 @@
 //! The Kubernetes examples, whose drivers check each step against Kubernetes' default timers.
 
+mod evidence;
 mod kind_suites;
 
 use crate::support::{FOUR_HOSTS, Scratch, repository};
