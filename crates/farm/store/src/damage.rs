@@ -103,6 +103,14 @@ impl Objects {
                 }
                 again => again.map_err(failed),
             },
+            // A folder that was away may be back by the time that the leader checks its store. The mark and the log
+            // are read to find out which store is there.
+            Err(object_store::Error::NotFound { .. })
+                if self.folder.is_some() && path.as_ref().starts_with("v1/") && path.as_ref() != super::MARK =>
+            {
+                self.check_same_folder().await?;
+                read().await.map_err(failed)
+            }
             first => first.map_err(failed),
         }
     }

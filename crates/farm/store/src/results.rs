@@ -400,8 +400,11 @@ mod tests {
         std::fs::create_dir_all(folder.join(crate::STATE)).unwrap();
         objects.expect_folder(objects.folder_now().await);
         let refusal = async || objects.status(ClusterId(1)).await.unwrap_err().kind;
+        let of_upload = async || objects.get(&"v1/files/none".into()).await.unwrap_err().kind;
         assert_eq!(refusal().await, ErrorKind::NotFound);
+        assert_eq!(of_upload().await, ErrorKind::NotFound);
         std::fs::rename(&folder, aside).and_then(|()| std::fs::create_dir(&folder)).unwrap();
         assert_eq!(refusal().await, ErrorKind::Unavailable);
+        assert_eq!(of_upload().await, ErrorKind::Unavailable);
     }
 }
