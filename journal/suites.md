@@ -53,6 +53,23 @@ A small module took 25 s the first time and 9 s the second, at a load of 100. Ab
 
 With Kubernetes, the test keeps the cluster's `kubectl` and `helm` unless `tools` names them. A team that tried the old example counted the machine's own `kubectl`, two releases behind, as a fault.
 
+## Figures
+
+These are from a debug build, on four cores of a machine at a load of 80 to 140.
+
+**The 311 conformance tests** took 12m23s from a cold boot, and 30 minutes of CPU time. The boot was 28 s of that, the median test 6.6 s and the longest 51 s. 301 passed.
+The ten others are of the kinds that [failed before](kubernetes-table.md#what-was-checked), with one more of DaemonSets, as in the example's cluster. Beside the uploads, which all folders share, a test leaves about 2 MB.
+
+**Eight Go tests that only sort,** with the compiling, in two runs:
+
+| way | seconds |
+|---|---|
+| `go test` | 7.4, 7.3 |
+| `lockstep test` | 9.1, 9.2 |
+| `lockstep test --each` | 4.5, 4.1 |
+
+So a suite that only computes beats its stock time only with `each`. In one member it gets one core, so tests that run in parallel outside would lose more.
+
 ## What is left
 
 - A search runs the whole command in each branch. It could draw a test for each, once a finding's test survives being renamed.
