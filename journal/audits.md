@@ -35,6 +35,19 @@ A replay is paid for in advance by an estimate, and settled afterwards by its re
 
 An audit's cluster belongs to a batch that does not exist. The other choice was a caller's cluster, but those are stored, wait for silent hosts, move in a drain and show in `status`.
 
+## Figures
+
+Four agents had a core each, on a debug build and a machine under a load of about 100. An episode computes for 0.3 s. One in 20 fails, by its seed, and takes ten times as long. Each row is one run.
+
+| farm | episodes | took | audits | what happened |
+|---|---|---|---|---|
+| sound, with `--audit 0` | 200 | 15.7 s | 0 | 6 failed |
+| sound | 200 | 18.1 s | 2 | the same 6 failed |
+| one host gets a tenth of its verdicts wrong | 400 | 38.0 s | 4 | the fourth audit differed, and that host was closed |
+
+Two replays beside 200 runs are about 1% of the work, so the gap between the first two rows is mostly the machine's noise. The cost was not measured on a quiet machine. A seeded test holds the accounts to their share.
+In the outside record, with audits at 10%, a host was found 12 s after it began to miscompute. No replay on a sound host closed one, or gave a verdict a notice.
+
 ## What is left
 
 - A host that errs rarely is not closed. The one verdict that an audit catches gets a notice.

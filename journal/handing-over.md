@@ -13,6 +13,8 @@ A planned stop cost as much as a crash: nothing started for 4.2 to 4.6 s, while 
 The entry is written only after the log's writer has been dropped, which is what stops all answers and deletions. The writer may have had an entry under way, so the resignation steps over one of its own term.
 It shortens no wait for an earlier leader's lease, and none of a restore's.
 
+With two controllers on a folder and crowded cores, the other led 58 to 238 ms after the signal, in ten tries. At 59f76a03 it took 3.7 to 4.1 s.
+
 ## An agent that cannot reach its leader's version
 
 If the controllers were upgraded first, an old agent had nobody to hand its callers' clusters to, and the next agent deleted their folders.

@@ -31,6 +31,18 @@ The first threshold was 40% of the median. In the outside record, three agents o
 
 A starved host is not closed: its verdicts are right, and an episode that only it can run should not wait.
 
+## Figures
+
+Four agents had a core each, on a debug build and a machine under a load of about 100. The starved one shared its core with 19 spinning shells, and measured its share as 5%.
+An episode computes for 0.3 s. One in 20 fails, by its seed, and takes ten times as long. Each row is one run, with the threshold at 40%.
+
+| episodes | all sound | one of four starved | ratio | moves | lost attempts | failures |
+|---|---|---|---|---|---|---|
+| 40 | 4.0 s | 5.5 s | 1.38 | 1 | 0 | the same one |
+| 200 | 18.1 s | 23.1 s | 1.28 | 0 | 0 | the same six |
+
+Losing one host of four costs 1.33 by itself. Twelve starved or sound hosts with cores of their own were not run.
+
 ## What is left
 
 Spread clusters do not move for this. Nor does a trunk that is on its way to a point that its host will keep. A paused trunk on a starved host goes on forking there, and its branches then move one by one.
