@@ -87,6 +87,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The kubeadm example](kubeadm.md)
 - [A Kubernetes cluster as one table](kubernetes-table.md)
 - [Stages](stages.md)
+- [Leaving the cluster of shell scripts](leaving-the-shell-cluster.md)
 - [A node as an image](kubernetes-node-image.md)
 - [A `kind` and a `docker` inside the test](stand-ins-for-kind.md)
 - [A release archive and a container image](archive-and-image.md)

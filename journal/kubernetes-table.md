@@ -75,15 +75,22 @@ Each was run once, with a debug build on four crowded cores.
 | The nodes' image and a pinned image, both from a registry | pass |
 | `lockstep-node`'s share of ten calm minutes of three nodes | 6 of 5,015 ticks of the guests' CPU time. With the boot, 0.6 s of 94 s of real time |
 
-The nine conformance failures are among the ten that the example's cluster has:
-
-| tests | cause |
-|---|---|
-| 4 | wait for a service account or its token, for which 1.20 expects a Secret that Kubernetes no longer makes (inferred) |
-| 3 | expect old behaviour: an Event that can be changed, the format of `kubectl version`, and lax checking of unknown fields |
-| 1 | finds no current revision of a DaemonSet. The gap in versions is a guess, and it was not run on Linux |
-| 1 | needs the sample API server's image, which was not built |
-
 **The check of power losses was wrong twice.** At first it waited one second for 13 pods, and timed out on pods that were ready. Then it looked a name up once, as soon as all pods were ready, and 4 of 14 runs failed.
 A replay of one showed that the lookup came at 22 s, a second before the controller manager had its lease again, and that the same lookup worked later. CoreDNS had probably come back at another address, which nobody had yet published.
 The check now tries again, which 7 of the 30 needed.
+
+## Conformance
+
+[`checks/conformance`](../checks/README.md) runs each test in a fork. In one run, on four crowded cores with a debug build, 302 of 311 conformance tests and all 28 of NetworkPolicy passed, in 17 minutes.
+It leaves out tests with SCTP in their names, since guests have none. The suite is that of 1.20, and the cluster is 1.34.
+
+| tests | cause |
+|---|---|
+| two of namespaces, two of service accounts | They time out waiting for a service account with a token's Secret, which Kubernetes no longer makes. That is inferred from where they wait |
+| a CRD with a schema | It expects that `kubectl` accepts an unknown field, which is now refused |
+| `kubectl version` | It expects the old format |
+| the Events API | It patches an Event's message, which can no longer be changed |
+| the Aggregator | It needs the sample API server's image, which is not built |
+| a DaemonSet's rolling update | It finds no current revision. With 1.33.4 it finds one, so that is the gap in versions. It then fails later, since it counts a node's ended pod and its replacement as two that are unavailable |
+
+None was run on Linux. CI has no sample, since the suite must first be compiled with an old Go, which takes minutes on several cores.

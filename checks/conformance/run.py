@@ -9,20 +9,20 @@ import subprocess
 import sys
 from pathlib import Path
 
-WANTED = {"[Conformance]": 311, "NetworkPolicy [LinuxOnly]": 30}
+WANTED = {"[Conformance]": 311, "NetworkPolicy [LinuxOnly]": 28}
 KNOWN = Path(__file__).with_name("known-failures.txt").read_text().splitlines()
 
 
 def main() -> int:
-    command = ["lockstep", "run", "conformance.toml", "--images=images", "--json", "--brief", *sys.argv[2:]]
+    command = ["lockstep", "run", "conformance.toml", "--images=images", "--json", *sys.argv[2:]]
     printed = subprocess.run(command, cwd=sys.argv[1], stdout=subprocess.PIPE, check=False).stdout
-    reports = [report for report in map(json.loads, printed.splitlines()) if report.get("test")]
-    failed = [report for report in reports if report["outcome"] != "pass" or report.get("skipped")]
-    for report in sorted(failed, key=lambda report: report["test"]):
-        print(f"{'known' if report['test'] in KNOWN else 'NEW'}: {report['test']}\n    {report['folder']}")
-    is_right = all(report["test"] in KNOWN for report in failed)
+    reports = {it["test"]["name"]: it for it in map(json.loads, printed.splitlines()) if "test" in it}
+    failed = sorted(name for name, report in reports.items() if report["outcome"] != "pass" or report.get("skipped"))
+    for name in failed:
+        print(f"{'known' if name in KNOWN else 'NEW'}: {name}\n    {reports[name]['folder']}")
+    is_right = set(failed) <= set(KNOWN)
     for tag, wanted in WANTED.items():
-        ran, wrong = (sum(tag in report["test"] for report in some) for some in (reports, failed))
+        ran, wrong = (sum(tag in name for name in names) for names in (reports, failed))
         is_right &= ran == wanted
         print(f"{tag}: {ran - wrong} of {wanted} passed, and {ran} ran")
     return int(not is_right)
