@@ -15,6 +15,8 @@ Only the last option was built.
 | In a fork that the controller orders. | It would serve spread clusters too. But the verdict would have to wait through leases, changes of leader and moves, which is where most of the farm's bugs have been. |
 | **In a fork that the part makes for itself, as it ends.** | The farm sees only a part that takes longer to end. It cannot serve a spread cluster, whose parts would have to agree on the copy. A replay on one host does that. |
 
+On four crowded cores with a debug build, a kept cluster of two nodes whose test is `true` took 2.7 to 2.9 s, and with `false` 5.3 to 6.9 s, in three runs each. That difference is the evidence.
+
 The source is wound down first and the copy runs afterwards. So the recording is sealed before any command starts, and the copy's pages are no longer shared when it writes to them.
 
 A channel from outside holds the clock, so a `sleep 30` in a command would have taken 30 s. Here the agent is the caller and nobody can see a warp, so these channels hold nothing.
