@@ -63,3 +63,9 @@ PostgreSQL 15, through two power losses, has G-single, lost updates, unrepeated 
 
 The weak setting was first a classic queue of RabbitMQ 3.10.8. After a power loss that server often never served again, which the history reported as `late-recovery`: with persistent messages in 2 of 4 runs, where the one that was examined crashed in
 `rabbit_queue_index:scan_queue_segments`, and with a queue that was not durable in 3 of 8. That was not confirmed on plain Linux. A quorum queue came back in every run, so the example now turns publishers' confirms off.
+
+## Recovery
+
+**A wrong guess:** a write that was still waiting when the time was up counted as proof that the system was down. PostgreSQL's example then had `late-recovery` in 4 of 24 runs.
+All its clients had been behind a deadlock as the power went, and TCP's second keepalive came 75 s later. Now some write must have *begun* after the last fault, or else the history is `incomplete`.
+The example's client sends a keepalive every second.

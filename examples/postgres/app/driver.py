@@ -9,7 +9,8 @@ APPEND = "INSERT INTO lists VALUES (%s, %s) ON CONFLICT (key) DO UPDATE SET list
 
 
 def connect(node: str) -> Any:
-    return psycopg2.connect(host=node, user="postgres", connect_timeout=2, tcp_user_timeout=2000, keepalives_idle=1)
+    timeouts = "connect_timeout=2 tcp_user_timeout=2000 keepalives_idle=1 keepalives_interval=1"
+    return psycopg2.connect(timeouts, host=node, user="postgres")
 
 
 def perform(db: Any, operation: Operation) -> list[Any]:

@@ -74,7 +74,8 @@ pub fn check_recovery(operations: &Operations, faults: Faults, seconds: f64, fou
             && (it.call_ns <= due_ns || it.outcome != Outcome::Done && it.end != NEVER)
             && recovered_ns.is_none_or(|at_ns| it.call_ns < at_ns)
     });
-    let was_tried = writes().any(|(_, it)| it.call_ns <= due_ns && (it.end == NEVER || it.end_ns >= last_ns));
+    // One that has waited since before the fault may only lack a time-out.
+    let was_tried = writes().any(|(_, it)| (last_ns..=due_ns).contains(&it.call_ns));
     let Some((witness, _)) = witness.filter(|_| was_tried) else {
         return Verdict::Unproven(format!("its clients did not keep writing for {seconds} s after the last fault"));
     };

@@ -177,3 +177,11 @@ fn a_write_must_succeed_soon_after_the_last_fault_if_clients_try() {
         assert!(found.contains(expected), "{operations}: {found}");
     }
 }
+
+#[test]
+fn a_client_that_has_hung_since_before_the_fault_shows_no_late_recovery() {
+    let mut reader = Reader::new(Settings { model: Some(Register), recovers_within: Some(5.0), ..Settings::default() });
+    reader.read((serial("write 1") + "{:type :invoke :process 0 :f :write :value 2 :time 2000000000}").as_bytes());
+    let found = cause(&reader.judge(Faults::Over { last_ns: Some(3_000_000_000), now_ns: 60_000_000_000 })[0]);
+    assert!(found.contains("did not keep writing"), "{found}");
+}
