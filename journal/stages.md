@@ -47,6 +47,7 @@ The machine had 32 cores and a load of 90 to 140, and these runs had four of the
 | The sample operator with two workers, and an install of a chart, a kustomization and two commands | 47 s from cold, with a release build of 831bc8a2. Its five stages take 75 to 186 MB each |
 | The same after an edit of the test, on one core, five times | The stage is restored 2.7 to 3.1 s after the command begins, and the command ends after 4.5 to 4.9 s |
 | After an edit of the third step's file, and of the chart | 15 s and 25 s |
+| One worker, and a test that a power loss fails, once each with a debug build | `search` finds and shrinks it in 59 s, from the stage that a `run` had left. `shrink` takes 102 s, and a `retry` of three pairs 273 s. The finding replays exactly |
 | Each of three nodes loses power at each of the 30 seconds after an install that pulled an image to it (`checks/power_loss/run.sh`) | 90 of 90 recover, in 10 minutes from one boot. Their result folders take 1.2 GB together, since they share their uploads as hard links |
 
 The check of power losses failed at its first try, by its own fault. Debian's static `busybox wget -T` crashes, on Linux too.
