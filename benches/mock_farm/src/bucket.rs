@@ -44,7 +44,7 @@ impl Bucket {
     pub async fn serve(self: Arc<Self>) -> Result<String> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let endpoint = format!("http://{}", listener.local_addr()?);
-        let router = Router::new().route("/farm", get(list).post(delete)).route("/farm/{*key}", get(read).put(write));
+        let router = Router::new().route("/farm", get(list)).route("/farm/{*key}", get(read).put(write).delete(delete));
         tokio::spawn(axum::serve(listener, router.layer(DefaultBodyLimit::disable()).with_state(self)).into_future());
         Ok(endpoint)
     }
@@ -89,9 +89,7 @@ async fn list(State(bucket): Shared, Query(query): Parameters) -> String {
     format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(rows))
 }
 
-async fn delete(State(bucket): Shared, request: String) -> String {
-    let keys = request.split("<Key>").filter_map(|rest| Some(rest.split_once("</Key>")?.0));
-    let gone = keys.inspect(|key| drop(bucket.objects.lock().remove(*key)));
-    let rows = gone.map(|key| format!("<Deleted><Key>{key}</Key></Deleted>"));
-    format!("<DeleteResult>{}</DeleteResult>", String::from_iter(rows))
+async fn delete(State(bucket): Shared, Path(key): Path<String>) -> StatusCode {
+    bucket.objects.lock().remove(&key);
+    StatusCode::NO_CONTENT
 }
