@@ -122,7 +122,11 @@ impl<'a> Election<'a> {
             Role::Refusing { why, farm } => (Some(why.clone()), farm.clone()),
             _ => (None, None),
         };
-        if known_why.as_ref() != Some(&why) {
+        // The store's library tells how long each try took, and a server may number its answers.
+        let gist = |why: &Error| {
+            Vec::from_iter(why.message.split(' ').filter(|word| !word.contains(char::is_numeric)).map(str::to_owned))
+        };
+        if known_why.as_ref().map(gist) != Some(gist(&why)) {
             tracing::error!(error = %why, "cannot lead");
         }
         let farm = farm.map(|farm| known_farm.filter(|known| known.is_like(&farm)).unwrap_or_else(|| farm.into()));

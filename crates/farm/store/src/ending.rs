@@ -40,6 +40,8 @@ pub struct Read<T> {
     pub value: T,
     pub bytes: usize,
     pub files: Files,
+    /// The record that follows a status, if that is small.
+    pub record: Option<Bytes>,
 }
 
 pub fn encode(status: &impl Serialize, record: &impl Serialize, files: &Files) -> Result<Vec<u8>> {
@@ -95,11 +97,16 @@ impl Objects {
         let (before, own, after) = extent;
         copy_buf(&mut (&mut body).take(before), &mut sink()).await?;
         let Some((json, _room)) = read_within((&mut body).take(own), most_bytes).await? else { return Ok(None) };
-        copy_buf(&mut (&mut body).take(after), &mut sink()).await?;
+        let mut record = Vec::new();
+        match after <= MAX_INLINE_BYTES as u64 {
+            true => _ = (&mut body).take(after).read_to_end(&mut record).await?,
+            false => _ = copy_buf(&mut (&mut body).take(after), &mut sink()).await?,
+        }
+        let record = (!record.is_empty()).then(|| record.into());
         // The seal is checked at the end.
         let mut output = Vec::new();
         files.inline = (body.read_to_end(&mut output).await? > 0).then(|| output.into());
         let value = serde_json::from_slice(&json).map_err(|error| unreadable(path, error))?;
-        Ok(Some(Read { value, bytes: json.len(), files }))
+        Ok(Some(Read { value, bytes: json.len(), files, record }))
     }
 }

@@ -18,6 +18,7 @@
 mod archive;
 pub mod budget;
 mod copying;
+mod credentials;
 mod damage;
 mod deleting;
 mod draft;
@@ -29,6 +30,7 @@ pub mod identity;
 mod idle;
 mod mark;
 mod old_log;
+mod recent;
 mod results;
 mod room;
 mod s3;
@@ -66,7 +68,6 @@ use prometheus_client::metrics::counter::Counter;
 use std::{
     collections::{HashMap, HashSet},
     io,
-    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -107,6 +108,7 @@ pub struct Objects {
     /// Objects that count as missing.
     hidden: Arc<HashSet<String>>,
     unwritten: Arc<unwritten::Unwritten>,
+    recent: Arc<recent::Recent>,
     writes: TaskTracker,
     stopping: CancellationToken,
 }
@@ -166,6 +168,7 @@ impl Objects {
             is_temporary: false,
             hidden: Arc::default(),
             unwritten: Arc::default(),
+            recent: Arc::default(),
             writes,
             stopping,
         }
@@ -262,21 +265,6 @@ impl Objects {
         self.patient()
             .reading(folder, is_refusal, || self.store.list(Some(folder)).try_filter(is_shown).try_collect())
             .await
-    }
-
-    /// The names in a folder under `v1/` whose objects are all from between two dates.
-    async fn names_from(&self, folder: &str, dates_s: &Range<u64>) -> Result<impl Iterator<Item = String>> {
-        let (mut objects, mut names) = (self.walk(folder), HashMap::new());
-        while let Some(object) = objects.next().await {
-            let object = match object {
-                Err(error) if error.kind == ErrorKind::Damaged => continue,
-                object => object?,
-            };
-            if let Some(name) = object.location.parts().nth(2).filter(|_| object.location.parts().nth(3).is_some()) {
-                *names.entry(name.as_ref().to_owned()).or_insert(true) &= dates_s.contains(&date_s(&object));
-            }
-        }
-        Ok(names.into_iter().filter_map(|(name, is_between)| is_between.then_some(name)))
     }
 }
 

@@ -3,7 +3,7 @@
 use super::{
     Objects,
     ending::{self, ENDING, Files, RECORD, Read, STATUS},
-    found, missing, seal,
+    found, missing, recent, seal, unreadable,
 };
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{
@@ -13,6 +13,7 @@ use lockstep_api::{
 use lockstep_state::Lease;
 use object_store::{ObjectMeta, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     ops::Range,
@@ -53,7 +54,7 @@ pub struct Output {
 }
 
 /// Whose a stored status is.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Belonging {
     pub batch: Option<String>,
     /// Which batch of that name. Earlier versions did not store it.
@@ -129,9 +130,15 @@ impl Objects {
     }
 
     pub async fn output(&self, cluster: ClusterId) -> Result<Output> {
+        let whole = |inline: &bytes::Bytes| {
+            Ok(Output { archives: Contents::Inline(link::expand_output(inline)?), lost: Vec::new() })
+        };
+        if let Some(inline) = &self.recent.get(cluster).and_then(|ending| ending.inline) {
+            return whole(inline);
+        }
         let ((status, inline, objects), kind) = (self.handed_in(cluster).await?, Upload::Output.as_str());
-        if let Some(inline) = inline {
-            return Ok(Output { archives: Contents::Inline(link::expand_output(&inline)?), lost: Vec::new() });
+        if let Some(inline) = &inline {
+            return whole(inline);
         }
         let parts = numbered(&objects, kind);
         let hosts: HashSet<_> = status.members.values().map(|member| &member.host).collect();
@@ -238,14 +245,21 @@ impl Objects {
         most_bytes: usize,
     ) -> Result<Option<(Cluster, usize)>> {
         let path = sealed(cluster, ENDING, term);
-        let status = match found(self.read_ending(path.clone(), STATUS, most_bytes).await)? {
+        self.recent.forget(cluster);
+        let status: Option<Read<Box<RawValue>>> = match found(self.read_ending(path.clone(), STATUS, most_bytes).await)?
+        {
             Some(status) => status,
             None => {
                 let earlier = numbered(&self.list_results(cluster).await?, STATUS).remove(&term);
                 self.read_ending(earlier.ok_or_else(|| missing(&path))?, STATUS, most_bytes).await?
             }
         };
-        Ok(status.map(|status| (status.value, status.bytes)))
+        let Some(Read { value: json, bytes, files, record }) = status else { return Ok(None) };
+        let status = serde_json::from_str(json.get()).map_err(|error| unreadable(&path, error))?;
+        if let Some(Ok(belonging)) = self.folder.is_none().then(|| serde_json::from_str(json.get())) {
+            self.recent.keep(cluster, recent::Ending { term, belonging, record, inline: files.inline });
+        }
+        Ok(Some((status, bytes)))
     }
 
     pub async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
@@ -253,17 +267,26 @@ impl Objects {
     }
 
     pub async fn belonging(&self, cluster: ClusterId) -> Result<Belonging> {
+        if let Some(ending) = self.recent.get(cluster) {
+            return Ok(ending.belonging);
+        }
         let objects = self.list_results(cluster).await?;
         let is_ambiguous = endings(&objects, STATUS).len() > 1 && !self.named_endings.lock().contains_key(&cluster);
         Ok(Belonging { is_ambiguous, ..self.latest(cluster, &objects, STATUS).await?.value })
     }
 
     pub async fn record(&self, cluster: ClusterId) -> Result<Record> {
+        if let Some(Ok(record)) =
+            self.recent.get(cluster).and_then(|it| it.record).map(|it| serde_json::from_slice(&it))
+        {
+            return Ok(record);
+        }
         Ok(self.latest(cluster, &self.list_results(cluster).await?, RECORD).await?.value)
     }
 
     /// Those of these clusters whose report, record or output is missing or damaged.
     pub async fn lacking_results(&self, clusters: Vec<ClusterId>) -> Result<Vec<ClusterId>> {
+        clusters.iter().for_each(|cluster| self.recent.forget(*cluster));
         let lacks =
             async |objects: &Self, cluster| match tokio::try_join!(objects.record(cluster), objects.output(cluster)) {
                 Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(true),
@@ -305,6 +328,7 @@ impl Objects {
     /// Takes all the endings that a store names, in place of any others.
     pub fn name_endings(&self, terms: HashMap<ClusterId, u64>) {
         *self.named_endings.lock() = terms;
+        self.recent.clear();
     }
 
     pub fn name_ending(&self, cluster: ClusterId, term: u64) {
@@ -324,7 +348,7 @@ impl Objects {
         kind: &str,
     ) -> Result<Read<T>> {
         let named = self.named_endings.lock().get(&cluster).copied();
-        let named = match named {
+        let named = match named.or_else(|| self.recent.term(cluster)) {
             Some(term) => term,
             None => self.hidden_ending(objects).await?.unwrap_or(u64::MAX),
         };
@@ -380,7 +404,11 @@ impl Objects {
         if clusters.is_empty() {
             return Ok(());
         }
-        let delete = async |cluster| self.delete_folder(lease, &folder_of(cluster)).await;
+        let delete = async |cluster| {
+            let deleted = self.delete_folder(lease, &folder_of(cluster)).await;
+            self.recent.forget(cluster);
+            deleted
+        };
         // One that cannot be deleted must not keep the rest.
         let deleted: Vec<_> = stream::iter(clusters).map(delete).buffer_unordered(CLUSTERS_AT_ONCE).collect().await;
         deleted.into_iter().collect::<Result<()>>()?;

@@ -3,7 +3,7 @@
 use lockstep_api::{ErrorKind, IDLE_CONNECTION_LIFE, Result};
 use object_store::{
     ClientConfigKey, ClientOptions, ObjectStore, RetryConfig,
-    aws::AmazonS3Builder,
+    aws::{AmazonS3, AmazonS3Builder},
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
     },
@@ -22,11 +22,17 @@ pub fn open(location: &str) -> Result<(impl ObjectStore, Option<Arc<dyn Signer>>
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let retry = RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() };
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-    let can_sign = can_sign(&builder);
-    let store =
-        builder.with_http_connector(Connector).build().map_err(|error| ErrorKind::BadInput.because(explain(&error)))?;
+    let (can_sign, store) = (can_sign(&builder), build(builder)?);
     let signer = can_sign.then(|| Arc::new(PrefixStore::new(store.clone(), prefix)) as _);
     Ok((PrefixStore::new(store, prefix), signer))
+}
+
+fn build(builder: AmazonS3Builder) -> Result<AmazonS3> {
+    let build = |builder: AmazonS3Builder| builder.build().map_err(|it| ErrorKind::BadInput.because(explain(&it)));
+    // Not every server has `DeleteObjects`, and most deletions are of one object.
+    let builder = builder.with_disable_bulk_delete(true).with_http_connector(Connector);
+    let source = build(builder.clone().with_s3_express(false))?.credentials().clone();
+    build(builder.with_credentials(Arc::new(crate::credentials::Lasting::new(source))))
 }
 
 /// The library's own message leaves the cause out.
@@ -221,6 +227,18 @@ mod tests {
         let (sound, names) = conditional_server(true).await;
         assert_eq!(sound.probe().await, Ok(None));
         assert_eq!(Vec::from_iter(names.lock().iter().map(Uri::path)), ["/b/state/probe"]);
+    }
+
+    #[tokio::test]
+    async fn a_server_needs_no_delete_objects() {
+        let _ = lockstep_api::tls::provider().install_default();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
+        let server = axum::Router::new().route("/b/gone", axum::routing::delete(StatusCode::NO_CONTENT));
+        tokio::spawn(axum::serve(listener, server.fallback(StatusCode::BAD_REQUEST)).into_future());
+        let builder = builder.with_bucket_name("b").with_allow_http(true);
+        let store = build(builder.with_access_key_id("a").with_secret_access_key("b")).unwrap();
+        assert_eq!(crate::Objects::new(store, None).delete_all(vec!["gone".into()]).await, Ok(()));
     }
 
     #[tokio::test]
