@@ -21,6 +21,7 @@ impl Exit {
     pub const BAD_INPUT: Self = Self(2);
     pub const SERVICE: Self = Self(3);
     pub const SUPERSEDED: Self = Self(4);
+    pub const PARTIAL: Self = Self(5);
     pub const INTERRUPTED: Self = Self(130);
     pub const BROKEN_PIPE: Self = Self(141);
 

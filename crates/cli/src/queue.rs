@@ -148,12 +148,13 @@ fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
 }
 
 fn print_hosts(printer: Printer, hosts: &[Host]) -> Result<()> {
-    printer.rows(hosts, "NAME\tPID\tSTATE\tCLUSTERS\tBUSY CORES\tFREE MEMORY\tADDRESS\tSPEED\tBUILD", |host| {
+    printer.rows(hosts, "NAME\tPID\tSTATE\tCLUSTERS\tBUSY CORES\tFREE MEMORY\tADDRESS\tSPEED\tBUILD\tCPU", |host| {
         let Host { name, pid, clusters, busy_cores, cores, address, .. } = host;
         let (state, free) = (word(host.state), indicatif::BinaryBytes(host.available_memory_bytes));
         let remarks = host.trouble().into_iter().chain(host.waiting_for.clone());
         let remark = remarks.map(|why| format!("\t{}", crate::print::harmless(&why))).join("");
         let (speed, build) = (host.speed.map_or("-".to_owned(), |it| it.to_string()), host.build.as_deref().unwrap_or("-"));
-        format!("{name}\t{pid}\t{state}\t{clusters}\t{busy_cores:.1} of {cores}\t{free}\t{address}\t{speed}\t{build}{remark}")
+        let vendor = host.cpu_vendor.as_deref().unwrap_or("-");
+        format!("{name}\t{pid}\t{state}\t{clusters}\t{busy_cores:.1} of {cores}\t{free}\t{address}\t{speed}\t{build}\t{vendor}{remark}")
     })
 }

@@ -216,6 +216,7 @@ class Host(BaseModel, frozen=True):
     doubt: str | None = None
     speed: int | None = None
     build: str | None = None
+    cpu_vendor: str | None = None
 
 
 Right = Literal["submit", "read", "exec", "read-all"]
@@ -256,6 +257,7 @@ class Batch(BaseModel, frozen=True):
     cancelled_by: Literal["fail_fast", "supersede", "owner"] | None = None
     priority: int = 0
     episodes: int
+    left_out: int = 0
     queued: int
     running: int
     passed: int

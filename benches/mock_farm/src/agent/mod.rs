@@ -64,6 +64,7 @@ impl Fleet {
         Agent {
             ephemeral: false,
             build: String::new(),
+            cpu_vendor: String::new(),
             name: format!("mock{machine:04}"),
             incarnation: 1,
             address: ([127, 0, 0, 1], 1).into(),

@@ -46,7 +46,7 @@ pub struct Collection<'a> {
 }
 
 /// One episode of a batch: its place in the submission, its repeat and its branch.
-type Slot = (u32, u32, Option<u32>);
+pub type Slot = (u32, u32, Option<u32>);
 
 /// What has been collected so far.
 struct Tally<'a> {
@@ -77,6 +77,17 @@ fn title(name: &str, repeat: u32, numbered: bool) -> String {
 impl Collection<'_> {
     /// However it ends, it sums up what it has, and JUnit gets an error for each episode that is missing.
     pub async fn run(self, printer: Printer, cases: &mut Cases, interrupt: &mut Interrupt) -> Result<Exit> {
+        self.run_without(HashSet::new(), printer, cases, interrupt).await
+    }
+
+    /// The same for a batch that leaves these episodes out.
+    pub async fn run_without(
+        self,
+        left_out: HashSet<Slot>,
+        printer: Printer,
+        cases: &mut Cases,
+        interrupt: &mut Interrupt,
+    ) -> Result<Exit> {
         let mut tally = Tally { summary: Summary::new(printer, self.batch.episodes), cases, heard: HashSet::new() };
         let collected = {
             let stop = Notify::new();
@@ -90,7 +101,7 @@ impl Collection<'_> {
                 collected => collected,
             }
         };
-        tally.cases.await_only(self.missing(&tally.heard));
+        tally.cases.await_only(self.missing(&tally.heard, &left_out));
         let ended = match collected {
             Ok(()) => interrupt.or(self.as_ended()).await,
             Err(failure) => Err(failure),
@@ -175,9 +186,10 @@ impl Collection<'_> {
     }
 
     /// The names of the episodes that were not heard of. A command that did not submit them can only count them.
-    fn missing(&self, heard: &HashSet<Slot>) -> impl Iterator<Item = String> {
+    fn missing(&self, heard: &HashSet<Slot>, left_out: &HashSet<Slot>) -> impl Iterator<Item = String> {
         let titles = titles(self.episodes, self.batch.repeat, self.numbered);
-        let named = titles.filter(|(slot, _)| !heard.contains(slot)).map(|(_, title)| title);
+        let named =
+            titles.filter(|(slot, _)| !heard.contains(slot) && !left_out.contains(slot)).map(|(_, title)| title);
         let counted = (1..).map(|nth| format!("{}: missing episode {nth}", self.batch.id));
         named.chain(counted).take((self.batch.episodes as usize).saturating_sub(heard.len()))
     }

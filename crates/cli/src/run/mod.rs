@@ -5,6 +5,7 @@ mod bench;
 mod capture;
 mod collect;
 mod destination;
+mod earlier;
 mod gaps;
 mod junit;
 mod kubectl;
@@ -112,6 +113,11 @@ struct Options {
     /// Stop the batch once this many episodes have not passed
     #[arg(long, value_name = "N")]
     fail_fast: Option<NonZeroU32>,
+    /// Run only what has no pass in the folder of results, each with the seed that it had
+    ///
+    /// It exits with 5 if all of that passes and some episodes were left out.
+    #[arg(long)]
+    only_failed: bool,
     // It gains a new draw of the boot's own races. Off, since each episode then pays for a boot, which is most of a kubeadm
     // episode. Turn it on to hunt a fault that comes before `fork_at`: journal/kept-trunks.md.
     /// Boot each episode, where another's run or a trunk that the farm has kept would serve
@@ -246,7 +252,11 @@ impl Options {
             return Ok(exit);
         }
         await_all(cases, episodes);
+        let earlier = earlier::Earlier::read(destination, episodes, repeat, numbered)?;
+        let (only, left_out) = if self.only_failed { earlier.unpassed(cases)? } else { Default::default() };
         let mut submission = Submission {
+            first: earlier.failed(),
+            only,
             episodes: episodes.clone(),
             repeat,
             numbered: numbered && repeat == 1,
@@ -270,7 +280,7 @@ impl Options {
         let client = if temporary.is_some() { client } else { &client.outlasting_store() };
         let collection =
             Collection { client, temporary, batch, destination, episodes, numbered, follow: true, brief, cancels };
-        let collected = collection.run(printer, cases, interrupt).await;
+        let collected = collection.run_without(left_out, printer, cases, interrupt).await;
         let explain = |failure| if cases.cancelled_by.is_some() { failure } else { with_help(failure, &id) };
         let Some(farm) = temporary else { return collected.map_err(explain) };
         if collected.is_ok() {

@@ -2,7 +2,7 @@
 
 use crate::folder::{BRANCH, ResultFolder};
 use crate::{
-    exit::{Exit, Result},
+    exit::{Exit, Failure, Result},
     inspect::table_of_failures,
     print::{Printer, counted, harmless, retries, seconds, shell_word, stamp},
 };
@@ -386,7 +386,10 @@ impl Summary {
             cluster_failed: count(Outcome::ClusterFailed),
             ..batch.clone()
         };
-        let exit = Exit::of_batch(&saved.conclude(), batch.cancelled_by)?;
+        let is_partial =
+            saved.left_out > 0 && saved.passed + saved.untried == saved.episodes && batch.cancelled_by.is_none();
+        let partial = |failure| if is_partial { Failure { exit: Exit::PARTIAL, ..failure } } else { failure };
+        let exit = Exit::of_batch(&saved.conclude(), batch.cancelled_by).map_err(partial)?;
         if exit == Exit::PASSED && conclusion.result != lockstep_api::BatchResult::Passed {
             return Err(Exit::SERVICE.because(format!(
                 "the farm was restored, and not all passed as it ran them again\n help: `lockstep collect {}` gets those runs",

@@ -63,6 +63,27 @@ pub struct Submission {
     /// Cancel the batch if this caller stops renewing its lease.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<Owner>,
+    /// Start the episodes of these names first, as their reports give them. Only the first 1,000 count. Those that the
+    /// farm has lately seen fail start first anyway.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first: Vec<String>,
+    /// Run only these of its episodes, if there are any here. A batch that leaves some out never concludes `passed`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub only: Vec<Rerun>,
+}
+
+/// One episode or branch of a batch that is repeated in part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rerun {
+    /// As its report gives it.
+    pub name: String,
+    #[serde(default)]
+    #[schema(maximum = 4_294_967_295u32)]
+    pub repeat: u32,
+    /// The seed in its earlier report. It counts if its episode sets none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seed: Option<u64>,
 }
 
 /// What is stored of an episode that passes. A cluster that is spread over several hosts keeps all.
@@ -103,6 +124,9 @@ pub fn check_labels(labels: &BTreeMap<String, String>) -> Result<(), Error> {
 }
 
 impl Submission {
+    /// The most episodes in a batch, with each repeat and branch counted.
+    pub const MAX_SLOTS: u64 = 1_000_000;
+    pub const MOST_FIRST: usize = 1000;
     pub const MAX_PRIORITY: u32 = 1000;
     pub const MAX_SUPERSEDE_CHARS: usize = 1000;
 
@@ -149,6 +173,9 @@ pub struct Batch {
     #[serde(default)]
     pub numbered: bool,
     pub episodes: u64,
+    /// How many more its submission has, which [`Submission::only`] left out.
+    #[serde(default)]
+    pub left_out: u64,
     pub queued: u64,
     pub running: u64,
     pub passed: u64,

@@ -58,6 +58,11 @@ impl Batch {
             _ if failed > 0 => Failed.into(),
             _ if self.cluster_failed > 0 => Undecided.into(),
             _ if self.incomplete > 0 => Incomplete.into(),
+            _ if self.left_out > 0 => Incomplete.because(format!(
+                "nothing failed, but only {} of {} episodes were run again, so this is no pass of the whole",
+                self.episodes,
+                self.episodes + self.left_out
+            )),
             _ => self.untested.first().map_or(Passed.into(), |flaw| Incomplete.because(flaw)),
         }
     }

@@ -36,6 +36,9 @@ pub struct Host {
     /// Of its agent. Clusters move only between hosts of one build.
     #[serde(default)]
     pub build: Option<String>,
+    /// Such as `GenuineIntel`. A run is replayed, or a cluster moved, only on a CPU of the same vendor.
+    #[serde(default)]
+    pub cpu_vendor: Option<String>,
 }
 
 impl Host {

@@ -27,7 +27,8 @@ pub mod text;
 pub mod tls;
 
 pub use batch::{
-    BATCH_STAMP, Batch, BatchState, Canceller, KeepPasses, LostVerdict, Submission, Verdict, VerdictLine, check_labels,
+    BATCH_STAMP, Batch, BatchState, Canceller, KeepPasses, LostVerdict, Rerun, Submission, Verdict, VerdictLine,
+    check_labels,
 };
 pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,

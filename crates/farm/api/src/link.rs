@@ -132,6 +132,9 @@ pub struct Agent {
     /// Snapshots and recordings fit only the build that made them. Earlier releases stored none.
     #[serde(default)]
     pub build: String,
+    /// As `cpuid` names it. Earlier releases stored none.
+    #[serde(default)]
+    pub cpu_vendor: String,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

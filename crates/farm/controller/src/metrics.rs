@@ -5,7 +5,12 @@ use lockstep_record::Histogram;
 use parking_lot::Mutex;
 use prometheus_client::{
     encoding::{EncodeMetric, MetricEncoder, NoLabelSet},
-    metrics::{MetricType, counter::Counter, family::Family, gauge::Gauge},
+    metrics::{
+        MetricType,
+        counter::Counter,
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
     registry::Registry,
 };
 use std::sync::{Arc, atomic::AtomicU64};
@@ -38,6 +43,12 @@ pub struct Gauges {
     pub leading: bool,
     pub queued: u64,
     pub clusters: usize,
+    pub offered_cores: usize,
+    pub busy_cores: f64,
+    pub wanted_cores: f64,
+    pub queued_core_seconds: f64,
+    /// Of each host that is heard.
+    pub host_clusters: Vec<(String, usize)>,
     pub hosts: Vec<HostState>,
     /// The hosts that get no work though they are heard, and why.
     pub closed: Vec<(String, String)>,
@@ -88,10 +99,19 @@ impl Metrics {
             let why = why.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
             closed.get_or_create(&[("host", host.clone()), ("reason", why)]).set(1);
         }
+        let host_clusters = Labelled::<Gauge>::default();
+        for (host, count) in &now.host_clusters {
+            host_clusters.get_or_create(&[("host", host.clone())]).set(*count as i64);
+        }
         let mut all = Registry::with_prefix("lockstep");
         all.register("leader", "Whether this controller leads", gauge(now.leading.into()));
         all.register("queued_episodes", "Episodes that wait for room", gauge(now.queued));
         all.register("clusters", "Clusters on hosts", gauge(now.clusters as u64));
+        all.register("host_clusters", "Clusters on each host", host_clusters);
+        all.register("offered_cores", "Cores of the hosts that take work", gauge(now.offered_cores as u64));
+        all.register("busy_cores", "How many of the offered cores are in use", ConstGauge::new(now.busy_cores));
+        all.register("wanted_cores", "Further cores on which work could start now", ConstGauge::new(now.wanted_cores));
+        all.register("queued_core_seconds", "An estimate of the queued work", ConstGauge::new(now.queued_core_seconds));
         all.register("carried_bytes", "Results and uploads that passed through it", self.carried_bytes.clone());
         all.register("hosts", "Agents by state", hosts);
         all.register("hosts_lost", "Agents whose lease ran out, or that started again", self.hosts_lost.clone());

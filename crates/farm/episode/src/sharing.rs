@@ -5,7 +5,7 @@
 
 use crate::{Episode, PrefixKey, limits::BRANCHES_PER_TRUNK, prefix::Past};
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, collections::HashSet};
+use std::{borrow::Borrow, cmp::Reverse, collections::HashSet};
 
 /// This many boots that others wait for go ahead of all else. More would leave more trunks than an agent keeps.
 const EARLY_BOOTS: usize = 8;
@@ -85,7 +85,8 @@ fn join(family: &mut Vec<Share>, file: usize, from: SharedPoint) {
 }
 
 /// Every episode, in the order in which they should start. No two batches may have the same `salt`.
-pub fn plan_sharing(episodes: &[Episode], salt: u64) -> Vec<Share> {
+pub fn plan_sharing(episodes: &[impl Borrow<Episode>], salt: u64) -> Vec<Share> {
+    let episodes = &Vec::<&Episode>::from_iter(episodes.iter().map(Borrow::borrow));
     let mut sorted = Vec::from_iter(episodes.iter().enumerate().map(|(file, episode)| (Past::of(episode), file)));
     sorted.sort_unstable();
     let (mut families, mut served, mut before) = (Vec::<Vec<Share>>::new(), 0, None);
@@ -115,7 +116,7 @@ pub fn plan_sharing(episodes: &[Episode], salt: u64) -> Vec<Share> {
 
 /// A batch ends soonest if the runs that others wait for start first, and then the longest. Those that share nothing have
 /// the furthest to go, and more CPUs or a later fork tell of more work.
-fn in_order(mut families: Vec<Vec<Share>>, episodes: &[Episode]) -> Vec<Share> {
+fn in_order(mut families: Vec<Vec<Share>>, episodes: &[&Episode]) -> Vec<Share> {
     for family in &mut families {
         // Only a trunk that has no count of takers can be left out of turn.
         let mut forks = HashSet::new();

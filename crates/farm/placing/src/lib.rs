@@ -13,12 +13,14 @@ mod shares;
 mod simulation;
 #[cfg(test)]
 mod simulation_of_forks;
+#[cfg(test)]
+mod simulation_of_passing;
 
 pub use demand::Demand;
 pub use demands::{Demands, Kind, Size};
 pub use fairness::{Claim, Passed, Served, Turns};
 pub use refusal::{Refusal, Resource};
-pub use room::{Allowed, MOST_IN_TRANSIT, Offer, Room, Urgency, Usage};
+pub use room::{Allowed, Hindrance, MOST_IN_TRANSIT, Offer, Room, Urgency, Usage};
 pub use shares::{Quota, Shares};
 
 /// Counts one look at a host or a claim, for the simulation.

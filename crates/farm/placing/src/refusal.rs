@@ -20,17 +20,23 @@ pub enum Resource {
     Cores,
 }
 
+impl Resource {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Memory => "memory",
+            Self::Descriptors => "open files",
+            Self::Processes => "processes",
+            Self::Cores => "cores",
+        }
+    }
+}
+
 impl Refusal {
     pub fn describe(self, episode: &str) -> String {
         match self {
             Self::Full => format!("no host has the memory for {episode}"),
             Self::Lacks(resource) => {
-                let what = match resource {
-                    Resource::Memory => "memory",
-                    Resource::Descriptors => "open files",
-                    Resource::Processes => "processes",
-                    Resource::Cores => "cores",
-                };
+                let what = resource.name();
                 format!("no host has the {what} for {episode}, beside the clusters that callers have started")
             }
             Self::Starved => format!("{episode} needs memory that other programs, or callers' clusters, hold"),

@@ -36,6 +36,7 @@ impl Farm {
             most_parts: usize::MAX,
             open: true,
             expected: true,
+            ephemeral: false,
         };
         let demand = |_| Demand {
             cores: 0.8 + 0.2 * f64::from(dice.rand_float()),

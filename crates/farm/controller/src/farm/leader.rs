@@ -138,7 +138,19 @@ impl Leader {
 
     pub fn gauges(&self) -> Gauges {
         let farm = self.farm();
+        let (offered_cores, busy_cores) = farm.plan.room.cores();
+        let clusters_of = |name: &String| (name.clone(), farm.clusters.count_on(name));
         Gauges {
+            offered_cores,
+            busy_cores,
+            wanted_cores: farm.wanted_cores(),
+            queued_core_seconds: farm.queued_core_seconds(),
+            host_clusters: farm
+                .hosts
+                .iter()
+                .filter(|(_, it)| it.is_heard())
+                .map(|(name, _)| clusters_of(name))
+                .collect(),
             leading: true,
             queued: farm.batches.values().map(Batch::queued).sum(),
             clusters: farm.clusters.len(),

@@ -2,11 +2,11 @@
 
 use super::{Job, Keep, Saved, Slot, Source};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use lockstep_api::{ClusterId, ErrorKind, Record, Result, link::Keeping};
+use lockstep_api::{ClusterId, ErrorKind, Record, Rerun, Result, link::Keeping};
 use lockstep_episode::{Episode, Share, SharedPoint, derive_seed, plan_sharing, repeat_seed, trunk_seed};
 use roaring::RoaringBitmap;
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -27,8 +27,10 @@ pub struct Fixed {
     /// The episodes in the order in which they start, and for each episode its place in that.
     shares: Vec<Share>,
     ranks: Vec<u32>,
-    /// The slots that have a verdict, by [`Fixed::number`].
+    /// The slots that have a verdict or are left out, by [`Fixed::number`].
     done: RoaringBitmap,
+    /// For the roots that are run again, the seeds that they had.
+    seeds: HashMap<Slot, u64>,
     /// The first rank and trunk that have not been given.
     cursor: (u32, u32),
     resumed: HashSet<Slot>,
@@ -38,10 +40,6 @@ pub struct Fixed {
 
 impl Fixed {
     pub fn new(episodes: Vec<Episode>, repeat: u32, seed: u64, date_ns: u64, keeping: Keeping, fresh: bool) -> Self {
-        let (fresh, alone) = (fresh || repeat > 1, |file| Share { file, points: Vec::new() });
-        let shares = if fresh { (0..episodes.len()).map(alone).collect() } else { plan_sharing(&episodes, seed) };
-        let mut ranks = vec![0; shares.len()];
-        shares.iter().zip(0..).for_each(|(share, rank)| ranks[share.file] = rank);
         let (mut trunks, mut offsets) = (Vec::new(), vec![0]);
         for episode in &episodes {
             let mut branches = BTreeMap::from([(0, Vec::new())]);
@@ -52,7 +50,7 @@ impl Fixed {
             offsets.push(offsets[offsets.len() - 1] + episode.branches.len().max(1) as u32);
         }
         let (episodes, (done, cursor, resumed)) = (episodes.into_iter().map(Arc::new).collect(), Default::default());
-        Self {
+        let mut fixed = Self {
             episodes,
             trunks,
             offsets,
@@ -60,14 +58,61 @@ impl Fixed {
             seed,
             date_ns,
             keeping,
-            fresh,
-            shares,
-            ranks,
+            fresh: fresh || repeat > 1,
+            shares: Vec::new(),
+            ranks: Vec::new(),
             done,
+            seeds: HashMap::new(),
             cursor,
             resumed,
             under_way: 0,
+        };
+        fixed.arrange(&HashSet::new());
+        fixed
+    }
+
+    /// Leaves out all other slots, if any is named. Each keeps its number, from which its seed and its verdict's place follow.
+    pub fn only(mut self, reruns: &[Rerun]) -> Self {
+        if reruns.is_empty() {
+            return self;
         }
+        let slots: HashMap<_, _> = self.named_slots().collect();
+        self.done.insert_range(0..self.repeat * self.slots_of_a_repeat());
+        for rerun in reruns.iter().filter(|rerun| rerun.repeat < self.repeat) {
+            let Some(slot) = slots.get(&rerun.name) else { continue };
+            let slot = Slot { job: slot.job + rerun.repeat * self.episodes.len() as u32, ..*slot };
+            self.done.remove(self.number(slot));
+            self.seeds.extend(rerun.seed.map(|seed| (slot.root(), seed)));
+        }
+        self.arrange(&HashSet::new());
+        self
+    }
+
+    /// Those of the first repeat.
+    fn named_slots(&self) -> impl Iterator<Item = (String, Slot)> {
+        self.episodes.iter().zip(0..).flat_map(|(episode, job)| {
+            let branches = episode.branches.iter().zip(0..).map(|(branch, nth)| (branch.trunk, Some(nth)));
+            let slots = branches.chain(episode.branches.is_empty().then_some((0, None)));
+            slots.map(move |(trunk, branch)| Slot { job, trunk, branch }).map(|slot| (slot.name(episode), slot))
+        })
+    }
+
+    /// Puts the episodes in order. Those that are `first` share boots among themselves, and none waits for one that is left out.
+    fn arrange(&mut self, first: &HashSet<u32>) {
+        let mut groups = [const { Vec::new() }; 3];
+        for file in 0..self.episodes.len() {
+            let is_left_out = !self.fresh && self.done.contains_range(self.offsets[file]..self.offsets[file + 1]);
+            groups[if is_left_out { 2 } else { usize::from(!first.contains(&(file as u32))) }].push(file);
+        }
+        self.shares.clear();
+        for (files, salt) in groups.iter().zip([!self.seed, self.seed, self.seed]) {
+            let episodes = Vec::from_iter(files.iter().map(|file| &*self.episodes[*file]));
+            let alone = |file| Share { file, points: Vec::new() };
+            let shares = if self.fresh { (0..files.len()).map(alone).collect() } else { plan_sharing(&episodes, salt) };
+            self.shares.extend(shares.into_iter().map(|share| Share { file: files[share.file], ..share }));
+        }
+        self.ranks = vec![0; self.shares.len()];
+        self.shares.iter().zip(0..).for_each(|(share, rank)| self.ranks[share.file] = rank);
     }
 
     /// A job's repeat, and its place in the submission.
@@ -96,6 +141,7 @@ impl Fixed {
         let seed = episode.seed.unwrap_or_else(|| derive_seed(self.seed, &format!("episode {file}")));
         let (seed, date_ns) =
             (trunk_seed(repeat_seed(seed, repeat), root.trunk), episode.date_ns.unwrap_or(self.date_ns));
+        let seed = self.seeds.get(&root).copied().filter(|_| episode.seed.is_none()).unwrap_or(seed);
         self.under_way += branches.len().max(1) as u64;
         // Those that leave one recording part way share their runs along it, as a search's do.
         let follow = episode.follow.as_ref().filter(|_| !self.fresh && episode.branches.is_empty());
@@ -161,6 +207,17 @@ impl Source for Fixed {
         self.keeping
     }
 
+    fn put_first(&mut self, names: &HashSet<String>) -> HashMap<u32, Vec<u32>> {
+        let mut first = HashMap::<_, Vec<_>>::new();
+        for (_, slot) in self.named_slots().filter(|(name, _)| names.contains(name)) {
+            first.entry(slot.job).or_default().extend(slot.branch);
+        }
+        if !first.is_empty() {
+            self.arrange(&first.keys().copied().collect());
+        }
+        first
+    }
+
     fn files(&self) -> usize {
         self.episodes.len()
     }
@@ -203,6 +260,47 @@ mod tests {
     fn slots(job: &Job) -> Vec<Slot> {
         let branches = job.branches.iter().map(|branch| Slot { branch: Some(*branch), ..job.root });
         if job.branches.is_empty() { vec![job.root] } else { branches.collect() }
+    }
+
+    /// Each slot's name, repeat and seed, in the order of their starts.
+    fn starts(mut source: Fixed) -> Vec<(String, u32, u64)> {
+        let files = source.episodes.len() as u32;
+        let named = |job: Job| slots(&job).into_iter().map(move |it| (it.name(&job.episode), it.job / files, job.seed));
+        std::iter::from_fn(|| source.next()).flat_map(named).collect()
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
+
+        #[test]
+        fn an_order_or_a_choice_changes_no_name_and_no_seed(
+            trunks in vec(vec(0..3u16, 0..4), 1..6),
+            repeat in 1..3u32,
+            picks in vec(proptest::arbitrary::any::<Index>(), 1..4),
+        ) {
+            let branch = |(nth, trunk): (usize, &u16)| Branch { name: nth.to_string(), faults: Vec::new(), trunk: *trunk };
+            let episode = |(file, trunks): (usize, &Vec<u16>)| Episode {
+                branches: trunks.iter().enumerate().map(branch).collect(),
+                ..Episode::new(&format!("e{file}"), vec![Member::new("m", ["true"])])
+            };
+            let new = || Fixed::new(trunks.iter().enumerate().map(episode).collect(), repeat, 7, 0, Keeping::default(), false);
+            let (all, set) = (starts(new()), |starts: &[_]| HashSet::<(String, u32, u64)>::from_iter(starts.to_vec()));
+            let picked = Vec::from_iter(picks.iter().map(|pick| pick.get(&all).clone()));
+
+            let mut reordered = new();
+            let files = reordered.put_first(&picked.iter().map(|(name, ..)| name.clone()).collect());
+            let reordered = starts(reordered);
+            assert_eq!((reordered.len(), set(&reordered)), (all.len(), set(&all)));
+            let is_later = |(name, repeat, _): &(String, u32, u64)| (*repeat, !files.contains_key(&name[1..2].parse().unwrap()));
+            assert!(reordered.iter().map(is_later).is_sorted());
+
+            let only = Vec::from_iter(picked.iter().map(|(name, repeat, _)| Rerun { name: name.clone(), repeat: *repeat, seed: None }));
+            assert_eq!(new().only(&only).left(), Some(set(&picked).len() as u64));
+            assert_eq!(set(&starts(new().only(&only))), set(&picked));
+        }
     }
 
     proptest::proptest! {

@@ -12,7 +12,11 @@ use lockstep_search::{Ancestor, Running, Search};
 use search::Searching;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 /// One episode of a batch, or one trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -96,11 +100,11 @@ pub struct Snapshot {
 
 /// The source of a submission's episodes. Those that have no seed or date of their own get theirs from these.
 pub fn open(submission: Submission, seed: u64, date_ns: u64) -> Box<dyn Source> {
-    let Submission { episodes, repeat, fresh, keep_warps, keep_passes, search, retry, .. } = submission;
+    let Submission { episodes, repeat, fresh, keep_warps, keep_passes, search, retry, only, .. } = submission;
     let keeping = if keep_warps { Keeping::OutputAndWarps(keep_passes) } else { Keeping::Output(keep_passes) };
     match search {
         Some(settings) => Box::new(Searching::new(episodes, settings, retry, seed, date_ns, fresh)),
-        None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping, fresh)),
+        None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping, fresh).only(&only)),
     }
 }
 
@@ -108,6 +112,7 @@ pub fn open(submission: Submission, seed: u64, date_ns: u64) -> Box<dyn Source> 
 pub fn refusal(submission: &Submission) -> Option<String> {
     match submission.search {
         Some(_) if submission.repeat != 1 => Some("a search takes a repeat of 1".to_owned()),
+        Some(_) if !submission.only.is_empty() => Some("a search takes no `only`".to_owned()),
         Some(settings) => Search::refusal(&submission.episodes, settings, submission.retry.as_ref()),
         None => submission.retry.as_ref().map(|_| "`retry` needs a `search` whose goal is `retry`".to_owned()),
     }
@@ -134,6 +139,11 @@ pub trait Source: Send {
 
     /// What its runs hand in.
     fn keeping(&self) -> Keeping;
+
+    /// Gives the episodes that have one of these names before the rest, and says which of their branches have one.
+    fn put_first(&mut self, _names: &HashSet<String>) -> HashMap<u32, Vec<u32>> {
+        HashMap::new()
+    }
 
     /// How many values a job's `file` may have.
     fn files(&self) -> usize {

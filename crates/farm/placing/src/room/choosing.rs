@@ -1,7 +1,8 @@
 //! Choosing a cluster's hosts, or saying why there are none.
 
-use super::{Keeper, Room, index};
+use super::{Keeper, Room, index, passing::Wait};
 use crate::{Demand, Refusal, Size};
+use std::time::Instant;
 
 /// The hosts that a cluster may have, if not all. Keeping room for such a one takes a look at every host.
 pub type Allowed<'a> = Option<&'a dyn Fn(usize) -> bool>;
@@ -128,11 +129,26 @@ impl Room {
     }
 
     /// Keeps the room that comes next for a cluster that found the farm full, or a wide one would never get its turn.
-    pub fn keep(&mut self, demand: Demand, (size, spread): (Size, usize), allowed: Allowed) {
+    pub fn keep(&mut self, demand: Demand, shape: (Size, usize), allowed: Allowed) {
+        self.keep_since(None, demand, shape, allowed);
+    }
+
+    /// The same. If it says since when it has waited, later work [may pass it](Self::open_ways) on cores that are free.
+    pub fn keep_since(
+        &mut self,
+        since: Option<Instant>,
+        demand: Demand,
+        (size, spread): (Size, usize),
+        allowed: Allowed,
+    ) {
+        if self.is_all_kept() {
+            return;
+        }
+        let wait = since.filter(|_| self.has_free_core()).map(|since| Wait { since, spread });
         let (suitable, least) =
             (Suitable::new(self, demand, (size, spread), allowed), demand.least_share(size, spread));
         let will_serve = |host: usize| suitable.will_serve(host, least);
-        let keeper = Keeper { part: demand.share(spread), is_branch: false };
+        let keeper = Keeper { part: demand.share(spread), is_branch: false, wait };
         if allowed.is_none() && self.index.find(|hosts| suitable.is_doubtful(hosts)).all(will_serve) {
             self.all_kept.get_or_insert(keeper);
             return;

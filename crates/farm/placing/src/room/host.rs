@@ -27,6 +27,8 @@ pub struct Offer {
     pub open: bool,
     /// It is open, or may soon be again.
     pub expected: bool,
+    /// It is to fall empty when the others have room, so that it can leave.
+    pub ephemeral: bool,
 }
 
 impl Offer {
@@ -96,6 +98,12 @@ impl Usage {
     /// Notes that one is starting or handing in its results, which is work for the leader.
     pub fn note_in_transit(&mut self) {
         self.in_transit = MOST_IN_TRANSIT.min(self.in_transit + 1);
+    }
+
+    /// The same parts, on a host whose figures still show these others that have ended.
+    pub(super) fn once_ended(mut self, others: &Self) -> Self {
+        self.now.given_back = others.lasting.given_back;
+        self
     }
 
     pub(super) fn add(&mut self, other: &Self) {
@@ -179,6 +187,10 @@ impl Host {
     pub fn is_crowded(&self, part: Demand, is_branch: bool) -> bool {
         let lack = self.lack(|usage| &usage.now, part, is_branch);
         !self.is_trusted_with_more() || lack.is_some_and(|lack| lack != Resource::Cores)
+    }
+
+    pub fn present_lack(&self, part: Demand) -> Option<Resource> {
+        self.lack(|usage| &usage.now, part, false)
     }
 
     /// An empty machine has room for a part of any size.

@@ -12,8 +12,17 @@ const ROUNDING_CORES: f64 = 1e-6;
 /// The share of its machine's cores that is in use, its open descriptors, and its number.
 pub type Load = (u64, u64, usize);
 
+const FULL: u64 = 1000;
+
+/// An ephemeral host counts as just full while it has a free core. So such hosts come after the others, and fill one by
+/// one. Only callers' clusters, which need no core to be placed, spread over them.
 pub fn load(number: usize, host: &Host) -> Load {
-    ((host.machine.now.used.cores / host.offer.cores as f64 * 1000.0) as u64, host.own.now.descriptors, number)
+    let share = (host.machine.now.used.cores / host.offer.cores as f64 * FULL as f64) as u64;
+    match host.offer.ephemeral {
+        true if host.has_free_core() => (FULL, host.own.lasting.descriptors, number),
+        true => (share.max(FULL + 1), host.own.now.descriptors, number),
+        false => (share, host.own.now.descriptors, number),
+    }
 }
 
 /// What holds for some open hosts.
@@ -68,6 +77,10 @@ impl Bounds {
             least_descriptors: self.least_descriptors.min(other.least_descriptors),
             has_lasting: self.has_lasting || other.has_lasting,
         }
+    }
+
+    pub fn has_cores(&self, cores: f64) -> bool {
+        cores <= self.free[0]
     }
 
     /// If not, none of them has room for it.

@@ -6,11 +6,13 @@
 mod choosing;
 mod host;
 mod index;
+mod passing;
 #[cfg(test)]
 pub(crate) mod tests;
 
 pub use choosing::Allowed;
 pub use host::{Offer, Usage};
+pub use passing::Hindrance;
 
 use crate::{Demand, Resource, Size, count_step};
 use host::Host;
@@ -43,6 +45,7 @@ impl Urgency {
 struct Keeper {
     part: Demand,
     is_branch: bool,
+    wait: Option<passing::Wait>,
 }
 
 /// The room on every host. Hosts go by their number, which also breaks ties.
@@ -61,6 +64,8 @@ pub struct Room {
     kept: HashMap<u64, Keeper>,
     /// So is that of every machine that has an open host.
     all_kept: Option<Keeper>,
+    /// Whether later work may pass, for the kept machines that have been asked about.
+    passable: HashMap<u64, bool>,
 }
 
 impl Room {
@@ -86,6 +91,17 @@ impl Room {
 
     pub fn has_open_host(&self) -> bool {
         self.index.bounds().is_some()
+    }
+
+    /// The cores of the machines that take work, and how many of them are in use.
+    pub fn cores(&self) -> (usize, f64) {
+        let largest_open = |hosts: &Vec<usize>| {
+            let open = hosts.iter().map(|host| &self.hosts[*host]).filter(|host| host.offer.open);
+            open.max_by_key(|host| host.offer.cores)
+        };
+        self.machines.values().filter_map(largest_open).fold((0, 0.0), |(offered, busy), host| {
+            (offered + host.offer.cores, busy + host.machine.now.used.cores.min(host.offer.cores as f64))
+        })
     }
 
     /// How many more clusters the leader can start without falling behind.
@@ -131,7 +147,7 @@ impl Room {
 
     pub fn end_round(&mut self) {
         std::mem::take(&mut self.before).into_iter().for_each(|(host, (offer, usage))| self.set(host, offer, usage));
-        (self.kept, self.all_kept) = Default::default();
+        (self.kept, self.all_kept, self.passable) = Default::default();
     }
 
     /// How many more such parts a host has the descriptors for.
@@ -174,13 +190,13 @@ impl Room {
     }
 
     fn is_kept(&self, host: usize) -> bool {
-        self.keeper(host).is_some()
+        self.keeper(host).is_some() && self.passable.get(&self.hosts[host].offer.machine) != Some(&true)
     }
 
     /// Whether its room is kept for a cluster that lacks more than a core, and so what paused trunks may hold.
     pub fn is_crowded(&self, number: usize) -> bool {
         let host = self.host(number);
-        self.keeper(number).is_some_and(|Keeper { part, is_branch }| host.is_crowded(part, is_branch))
+        self.keeper(number).is_some_and(|Keeper { part, is_branch, .. }| host.is_crowded(part, is_branch))
     }
 
     /// Keeps the room that comes next on these hosts. Whoever was first keeps what it has.
@@ -198,12 +214,12 @@ impl Room {
         let keeps = hosts.iter().any(|host| !self.host(*host).has_room(part, true))
             && hosts.iter().all(|host| self.host(*host).lasting_lack(part).is_none());
         if keeps {
-            self.keep_hosts(hosts, Keeper { part, is_branch: true });
+            self.keep_hosts(hosts, Keeper { part, is_branch: true, wait: None });
         }
         keeps
     }
 
-    /// Whether nothing more can boot in this round.
+    /// Whether nothing more can boot in this round, but for what [may pass](Self::may_be_passed).
     pub fn is_all_kept(&self) -> bool {
         self.all_kept.is_some()
     }
@@ -239,11 +255,15 @@ impl Room {
         host.offer.open && host.is_larger((size, spread)) && host.offer.could_hold(demand.share(spread))
     }
 
-    /// Whether a host has room for a part just now. One that has only callers' clusters asks for no room to grow.
-    pub fn takes(&self, host: usize, demand: Demand, (size, spread): (Size, usize)) -> bool {
+    /// Whether a host has room for a part just now, which is not kept for another.
+    pub fn takes(&self, host: usize, demand: Demand, shape: (Size, usize)) -> bool {
+        !self.is_kept(host) && self.has_room_for(host, demand, shape)
+    }
+
+    /// One that has only callers' clusters asks for no room to grow.
+    fn has_room_for(&self, host: usize, demand: Demand, (size, spread): (Size, usize)) -> bool {
         let (part, least, own) = (demand.share(spread), demand.least_share(size, spread), self.host(host));
         !own.is_resting(part)
-            && !self.is_kept(host)
             && !self.would_starve(host, size.starved_bytes)
             && (own.is_roomy(part) || own.is_idle() && own.has_room(least, false))
     }

@@ -20,6 +20,7 @@ pub fn offer(machine: u64, cores: usize) -> Offer {
         most_parts: usize::MAX,
         open: true,
         expected: true,
+        ephemeral: false,
     }
 }
 
@@ -61,6 +62,12 @@ fn processes_and_past_shortages_limit_a_host_too() {
     assert_eq!(fitting(Offer { available_processes: 35, ..offer(0, 8) }), 3);
     assert_eq!([0, 2].map(|most_parts| fitting(Offer { most_parts, ..offer(0, 8) })), [0, 2]);
     assert!(!empty(vec![Offer { most_parts: 0, ..offer(0, 8) }]).take_on(&[0], BUSY, Urgency::Always));
+}
+
+#[test]
+fn ephemeral_hosts_come_last_and_fill_one_by_one() {
+    let offers = (0..4).map(|nth| Offer { ephemeral: nth < 2, ..offer(nth, 2) });
+    assert_eq!(fill(&mut empty(offers.collect()), BUSY, 1).concat(), [2, 3, 2, 3, 0, 0, 1, 1]);
 }
 
 #[test]

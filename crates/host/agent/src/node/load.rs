@@ -97,6 +97,7 @@ pub fn describe(
         descriptors: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3,
         ephemeral,
         build: crate::replay::VERSION.clone(),
+        cpu_vendor: lockstep_device::Cpu::of_this_host().vendor_name().to_owned(),
     })
 }
 

@@ -152,6 +152,11 @@ impl Batches<'_> {
                 && record.reason.as_ref().is_some_and(|reason| reason.starts_with(CANCELLED));
         heirs.truncate(if is_cancelled { 1 } else { usize::MAX });
         let (episode, replicas) = (open.job.episode.clone(), open.replicas.clone());
+        let core_seconds = record.wall_ns as f64 / 1e9 * farm.demands.seen(open.kind).cores;
+        if !is_trunk && !is_cancelled {
+            farm.costs.learn(core_seconds);
+            batch.queue.iter_mut().for_each(|queue| queue.costs.learn(core_seconds));
+        }
         // The cluster itself is counted as it ends.
         heirs.iter().skip(1).for_each(|_| self.leader.controller.metrics.count_outcome(record));
         for slot in heirs {
@@ -164,7 +169,8 @@ impl Batches<'_> {
                 Keep::Nothing => {}
                 Keep::Run => heard.kept.extend(batch.stored.keep(id, cluster)),
                 Keep::Verdict => {
-                    let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
+                    let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), slot.name(&episode));
+                    farm.failed.note(&queue.team, &name, outcome, batch.record.submitted_at_ns);
                     let (drawn, reach) = lockstep_search::drawn_faults(&episode, slot.branch, record);
                     let failures = lockstep_search::failure::named(Some(&episode), record);
                     let verdict = VerdictRecord {
@@ -172,7 +178,7 @@ impl Batches<'_> {
                         outcome,
                         cluster,
                         term,
-                        name,
+                        name: Some(name),
                         losses,
                         drawn,
                         reach,

@@ -57,7 +57,8 @@ impl crate::farm::state::Farm {
     }
 
     fn what_is_ahead(&self, id: &str) -> Option<String> {
-        let (jobs, held) = (self.batches.get(id)?.queue.as_ref()?.jobs, self.plan.running.count(id));
+        let queue = self.batches.get(id)?.queue.as_ref()?;
+        let (jobs, held) = (queue.jobs, self.plan.running.count(id));
         if held >= jobs {
             return Some(format!("its --jobs allows {jobs} at once"));
         }
@@ -72,6 +73,7 @@ impl crate::farm::state::Farm {
         };
         self.why_capped(&Team::of_batch(id), 1)
             .or_else(no_open_host)
+            .or_else(|| queue.hindrance.clone())
             .or_else(|| is_shut_out.then(|| "the farm is busy with other work".into()))
     }
 }

@@ -12,11 +12,8 @@ use crate::{
 };
 use indexmap::map::Entry;
 use lockstep_api::{self as api, BatchState, ErrorKind, Result, Submission};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::take};
 use tokio::task::spawn_blocking;
-
-/// The most episodes in a batch, with each repeat and branch counted.
-const MAX_SLOTS: u64 = 1_000_000;
 
 impl Batches<'_> {
     pub async fn submit(self, id: &str, mut submission: Submission) -> Result<api::Batch> {
@@ -27,8 +24,9 @@ impl Batches<'_> {
         api::check_labels(&submission.labels)?;
         let per_repeat: u64 = submission.episodes.iter().map(|episode| episode.branches.len().max(1) as u64).sum();
         let slots = per_repeat.saturating_mul(submission.repeat.into());
-        if !(1..=MAX_SLOTS).contains(&slots) || submission.jobs == Some(0) {
-            return refuse(format!("a batch needs 1 to {MAX_SLOTS} episodes and at least one job; this has {slots}"));
+        if !(1..=Submission::MAX_SLOTS).contains(&slots) || submission.jobs == Some(0) {
+            let most = Submission::MAX_SLOTS;
+            return refuse(format!("a batch needs 1 to {most} episodes and at least one job; this has {slots}"));
         }
         if let Some(episode) = submission.episodes.iter().find(|episode| !episode.has_verdict()) {
             return refuse(format!("{} has no verdict member, so it could only time out", episode.name));
@@ -40,8 +38,8 @@ impl Batches<'_> {
         if submission.supersede.as_ref().is_some_and(|key| !(1..=longest).contains(&key.chars().count())) {
             return refuse(format!("the key by which a batch supersedes others has 1 to {longest} characters"));
         }
-        // It changes nothing that runs, so it does not make another submission.
-        let numbered = std::mem::take(&mut submission.numbered);
+        // These change no run, so they do not make another submission.
+        let (numbered, first) = (take(&mut submission.numbered), take(&mut submission.first));
         check_owner(submission.owner.as_ref())?;
         let accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(&mut submission.episodes).await?;
@@ -58,6 +56,7 @@ impl Batches<'_> {
             namesakes: Vec::new(),
             namesake_bits: None,
             slots: 0,
+            left_out: 0,
             search: submission.search,
             submitted_at_ns: date().as_nanos() as u64,
             state: BatchState::Running,
@@ -83,8 +82,20 @@ impl Batches<'_> {
         self.leader.free_name(id).await?;
         let earlier = self.earlier_digest(id, &batch.record.submission).await?;
         let digest = earlier.unwrap_or_else(|| batch.record.submission.clone());
-        let source = &batch.compile_and_open(id, submission).await?.source;
-        (batch.record.slots, batch.stored.status) = (source.left().unwrap_or(0), source.status());
+        let queue = batch.compile_and_open(id, submission).await?;
+        let mut failed = self.leader.farm().failed.names(&queue.team);
+        failed.extend(first.into_iter().take(Submission::MOST_FIRST));
+        if !failed.is_empty() {
+            queue.put_first(&failed);
+        }
+        let (left, status) = (queue.source.left(), queue.source.status());
+        if batch.record.search.is_none() {
+            if left == Some(0) {
+                return refuse("`only` names none of its episodes".to_owned());
+            }
+            batch.record.left_out = slots - left.unwrap_or(slots);
+        }
+        (batch.record.slots, batch.stored.status) = (left.unwrap_or(0), status);
         self.leader.obey(Subject::Batch(id.to_owned()), || self.add(id, batch, &digest))??;
         drop(accepting);
         self.leader.replan.notify_one();

@@ -49,6 +49,7 @@ impl FakeAgent {
             descriptors,
             ephemeral: false,
             build: String::new(),
+            cpu_vendor: String::new(),
         }
     }
 

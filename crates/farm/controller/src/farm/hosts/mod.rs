@@ -312,6 +312,7 @@ impl<'a> Hosts<'a> {
                     .or_else(|| farm.evidence.starved.get(&name).cloned()),
                 speed: Some(host.load.speed).filter(|speed| *speed > 0),
                 build: Some(host.record.agent.build.clone()).filter(|build| !build.is_empty()),
+                cpu_vendor: Some(host.record.agent.cpu_vendor.clone()).filter(|vendor| !vendor.is_empty()),
                 name,
                 pid,
                 state,

@@ -26,6 +26,9 @@ use std::{
 /// How many of a batch's jobs may be passed over, to wait for others' boots or for other hosts. Every round looks at each.
 const MAX_AWAITING: usize = 1000;
 
+/// Once all room is kept, a round's turns in order end when this many batches have failed to pass.
+const MOST_HELD_UP: usize = 4;
+
 pub struct Round<'a> {
     leader: &'a Arc<Leader>,
     farm: &'a mut Farm,
@@ -34,6 +37,7 @@ pub struct Round<'a> {
     /// The batches that have had a turn.
     asked: HashSet<String>,
     grants: usize,
+    held_up: usize,
     /// The batches that room is kept for, in their order.
     keepers: Vec<String>,
     /// The copies that each replica is to make, all at once.
@@ -83,6 +87,7 @@ impl<'a> Round<'a> {
             farm,
             asked,
             grants,
+            held_up: 0,
             keepers,
             forks,
             awaiting,
@@ -91,8 +96,14 @@ impl<'a> Round<'a> {
         }
     }
 
-    pub fn is_all_kept(&self) -> bool {
-        self.plan.room.is_all_kept()
+    /// Whether there is little use in further turns.
+    pub fn is_full(&self) -> bool {
+        self.is_shut() || self.held_up >= MOST_HELD_UP
+    }
+
+    /// Whether nothing more can boot.
+    fn is_shut(&self) -> bool {
+        self.plan.room.is_all_kept() && !self.plan.room.may_be_passed()
     }
 
     pub fn grants(&self) -> usize {
@@ -102,13 +113,15 @@ impl<'a> Round<'a> {
     /// Gives a turn to a batch that has this many clusters at work.
     pub fn serve(&mut self, batch: &str, running: usize) -> Result<Served, Passed> {
         if self.asked.insert(batch.to_owned()) {
-            self.queue(batch).waiting_for = None;
+            let queue = self.queue(batch);
+            (queue.waiting_for, queue.hindrance) = (None, None);
         }
         if running >= self.queue(batch).jobs {
             return Err(Passed::Blocked);
         }
+        let was_all_kept = self.plan.room.is_all_kept();
         if !self.use_replica(batch, Urgency::beside(running))
-            && let Err(mut why) = if self.is_all_kept() { Err(Passed::Blocked) } else { self.boot_next(batch) }
+            && let Err(mut why) = if self.is_shut() { Err(Passed::Blocked) } else { self.boot_next(batch) }
         {
             if running == 0 {
                 self.note_held_replica(batch);
@@ -116,7 +129,11 @@ impl<'a> Round<'a> {
             if self.keep_for_branches(batch) && matches!(why, Passed::Blocked) {
                 why = Passed::KeepsHosts;
             }
-            self.keepers.extend((!matches!(why, Passed::Blocked)).then(|| batch.to_owned()));
+            match why {
+                Passed::Blocked => {}
+                _ if was_all_kept => self.held_up += 1,
+                _ => self.keepers.push(batch.to_owned()),
+            }
             return Err(why);
         }
         self.grants += 1;
@@ -283,6 +300,8 @@ impl<'a> Round<'a> {
         let open = queue.open(root).expect("it is waiting");
         let (job, suspects) = (&open.job, queue.suspects(root));
         let (demand, size) = farm.needs_of(open);
+        let since = open.waits_since.unwrap_or_else(Instant::now);
+        plan.open_ways(&job.episode, demand, size);
         let (unasked, spread) = (Fitness::default(), plan.spread(&job.episode, size));
         let fitness = queue.fitness.get(job.file).unwrap_or(&unasked);
         let is_fit = |host: &str| !fitness.has_refused(host);
@@ -314,8 +333,10 @@ impl<'a> Round<'a> {
             false if are_all_best => [None; 2],
             false => [Some(&is_best), Some(&is_fit)],
         };
-        let hosts = match plan.place_or_keep(&job.episode, demand, size, choices[0]) {
-            Err(refusal) if refusal != Refusal::Full => plan.place_or_keep(&job.episode, demand, size, choices[1]),
+        let hosts = match plan.place_or_keep(since, &job.episode, demand, size, choices[0]) {
+            Err(refusal) if refusal != Refusal::Full => {
+                plan.place_or_keep(since, &job.episode, demand, size, choices[1])
+            }
             hosts => hosts,
         };
         if let Some(refusal) = hosts.as_ref().err().filter(|refusal| **refusal != Refusal::Full) {
@@ -326,6 +347,11 @@ impl<'a> Round<'a> {
             let queue = self.queue(batch);
             queue.waiting_for.get_or_insert(why);
             queue.fitness.of(file).forget_old_refusals();
+        } else if hosts.is_err() {
+            let hindrance = plan.hindrance(&job.episode, demand, size).map(|it| it.describe(&job.episode.name));
+            let queue = self.queue(batch);
+            queue.hindrance = hindrance;
+            queue.open_mut(root).expect("it is waiting").waits_since = Some(since);
         }
         let hosts = hosts?;
         self.boot(batch, root, arranged.unwrap_or(hosts), demand, last_resort);
@@ -383,6 +409,7 @@ impl<'a> Round<'a> {
         let (queued_since, keeping, has_own_seed) =
             (queue.since, queue.source.keeping(), queue.source.gives_own_seeds());
         let open = queue.open_mut(root).expect("it is waiting");
+        open.waits_since = None;
         let Job { ref episode, file, mut seed, mut date_ns, ancestor, .. } = open.job;
         let (own_seed, kind, mut head) =
             (open.job.points.first().filter(|_| has_own_seed).map(|_| seed), open.kind, None);

@@ -50,11 +50,11 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     let allowance = farm.plan.room.allowance();
     let mut turns = take(&mut farm.agenda.turns);
     let mut round = Round::new(leader, farm);
-    let is_cut_short = (0..MOST_TURNS)
-        .all(|_| !round.is_all_kept() && round.grants() < allowance && give_turn(&mut round, &mut turns));
+    let is_cut_short =
+        (0..MOST_TURNS).all(|_| !round.is_full() && round.grants() < allowance && give_turn(&mut round, &mut turns));
     let is_held_back = round.grants() >= allowance;
-    if round.is_all_kept() {
-        // Nothing can boot, but a trunk may still have to be forked. Only a change makes that so.
+    if round.is_full() {
+        // A trunk may still have to be forked, or a small cluster may pass. The rotation finds those that did not change.
         let mut rest = turns.among(&batches);
         while give_turn(&mut round, &mut rest) {}
     }

@@ -44,6 +44,8 @@ pub struct BatchRecord {
     pub numbered: bool,
     pub slots: u64,
     #[serde(default)]
+    pub left_out: u64,
+    #[serde(default)]
     pub keep_warps: bool,
     /// As earlier versions listed them, which can take more than etcd holds under a key.
     #[serde(default)]
@@ -259,7 +261,8 @@ impl Batch {
         let date = |date_s: u64| format_date(date_s * 1_000_000_000);
         // A cancel may come when nothing is left to stop.
         let has_all_verdicts = self.record.outcomes.values().sum::<u64>() >= self.record.slots;
-        let flaws = (self.record.state == BatchState::Finished || has_all_verdicts).then(|| self.record.sweeps.flaws());
+        let is_whole = self.record.left_out == 0 && (self.record.state == BatchState::Finished || has_all_verdicts);
+        let flaws = is_whole.then(|| self.record.sweeps.flaws());
         let batch = api::Batch {
             conclusion: self.record.conclusion.clone(),
             id: id.to_owned(),
@@ -268,6 +271,7 @@ impl Batch {
             cancelled_by: self.record.cancelled_by,
             priority: self.record.priority,
             episodes: self.record.slots,
+            left_out: self.record.left_out,
             repeat: self.record.repeat,
             numbered: self.record.numbered || self.record.repeat > 1,
             queued: self.queued(),

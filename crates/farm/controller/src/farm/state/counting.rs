@@ -133,7 +133,8 @@ impl Farm {
     }
 
     fn count(&self, id: ClusterId, cluster: &Cluster, host: &str) -> Counted {
-        Counted { cluster: id, is_trunk: cluster.is_trunk(), usage: self.usage(id, cluster, host) }
+        let placed = cluster.batch().map(|_| cluster.placed);
+        Counted { cluster: id, is_trunk: cluster.is_trunk(), placed, usage: self.usage(id, cluster, host) }
     }
 
     /// What a cluster's part takes of its host.

@@ -65,6 +65,9 @@ pub struct Farm {
     pub evidence: super::evidence::Evidence,
     pub audits: super::Audits,
     pub demands: lockstep_placing::Demands,
+    /// What verdicts have taken, of all batches.
+    pub costs: super::outlook::Costs,
+    pub failed: super::failed::Failed,
     pub warmth: Warmth,
     /// These two follow from the hosts, the batches and the clusters, as of the last call of [`Farm::plan`].
     pub plan: Plan,

@@ -76,7 +76,7 @@ impl Host {
     }
 
     pub fn offer(&self) -> Offer {
-        let Agent { machine, cores, memory_bytes, descriptors, .. } = self.record.agent;
+        let Agent { machine, cores, memory_bytes, descriptors, ephemeral, .. } = self.record.agent;
         let Load { available_memory_bytes: available_bytes, available_processes, group_processes, .. } = self.load;
         let (most_parts, open, expected) = (self.crowding.most_parts(), self.is_open(), self.is_expected());
         Offer {
@@ -90,6 +90,7 @@ impl Host {
             most_parts,
             open,
             expected,
+            ephemeral,
         }
     }
 

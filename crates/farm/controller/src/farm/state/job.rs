@@ -36,6 +36,10 @@ pub struct Open {
     pub cuts: u64,
     /// How long its last fork took, if that failed. It may have outlasted its leases.
     pub failed_fork: Duration,
+    /// When its next boot first found the farm full.
+    pub waits_since: Option<Instant>,
+    /// The branches that go ahead of the others that fork at their time.
+    pub first: Vec<u32>,
 }
 
 impl Open {
@@ -55,6 +59,8 @@ impl Open {
             starved: HashMap::new(),
             cuts: 0,
             failed_fork: Duration::ZERO,
+            waits_since: None,
+            first: Vec::new(),
         }
     }
 

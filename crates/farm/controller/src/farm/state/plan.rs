@@ -4,7 +4,8 @@ use super::table::Groups;
 use indexmap::IndexSet;
 use lockstep_api::{ClusterId, Team};
 use lockstep_episode::Episode;
-use lockstep_placing::{Demand, Refusal, Room, Size, Urgency, Usage};
+use lockstep_placing::{Demand, Hindrance, Refusal, Room, Size, Urgency, Usage};
+use std::time::Instant;
 
 /// The hosts that a cluster may have, if not all.
 pub type Allowed<'a> = Option<&'a dyn Fn(&str) -> bool>;
@@ -36,7 +37,15 @@ impl Backlog {
 pub struct Counted {
     pub cluster: ClusterId,
     pub is_trunk: bool,
+    /// Unless it is a caller's.
+    pub placed: Option<Instant>,
     pub usage: Usage,
+}
+
+/// As [`Room::open_ways`] wants it. A trunk is not among the earlier parts, since work that passes could keep it there.
+fn split(parts: &[Counted], since: Instant) -> [Usage; 2] {
+    let is_earlier = |part: &Counted| part.placed.is_none_or(|placed| placed < since && !part.is_trunk);
+    [true, false].map(|wanted| parts.iter().filter(|part| is_earlier(part) == wanted).map(|part| &part.usage).sum())
 }
 
 #[derive(Default)]
@@ -87,7 +96,19 @@ impl Plan {
     /// Takes room beside kin that have this many processes, if all of their hosts have it.
     pub fn take_beside(&mut self, processes: u64, hosts: &[String], demand: Demand, urgency: Urgency) -> bool {
         let processes = if urgency == Urgency::IfStuck { processes + demand.processes } else { 0 };
-        self.group_hosts(processes, hosts).is_some_and(|hosts| self.room.take_on(&hosts, demand, urgency))
+        let Some(hosts) = self.group_hosts(processes, hosts) else { return false };
+        self.room.open_ways(&hosts, &|host, since| split(&self.parts[host], since));
+        self.room.take_on(&hosts, demand, urgency)
+    }
+
+    /// Lets a cluster have the room that is kept for one that cannot use it yet.
+    pub fn open_ways(&mut self, episode: &Episode, demand: Demand, size: Size) {
+        let part = demand.share(self.spread(episode, size));
+        self.room.open_ways_for(part, &|host, since| split(&self.parts[host], since));
+    }
+
+    pub fn hindrance(&self, episode: &Episode, demand: Demand, size: Size) -> Option<Hindrance> {
+        self.room.hindrance(demand, (size, self.spread(episode, size)))
     }
 
     /// Keeps what comes next of that room, and says whether it did.
@@ -144,6 +165,7 @@ impl Plan {
         size: Size,
         allowed: impl Fn(&str) -> bool,
     ) -> Option<Vec<String>> {
+        self.open_ways(episode, demand, size);
         let shape = (size, self.spread(episode, size));
         self.room.try_take(demand, shape, Some(&|host| allowed(&self.names[host]))).map(|hosts| self.names_of(hosts))
     }
@@ -183,9 +205,10 @@ impl Plan {
         }
     }
 
-    /// If the farm is full, no later cluster of this round gets the room that this one waits for.
+    /// If the farm is full, later clusters of this round leave the room that this one has waited for `since` then.
     pub fn place_or_keep(
         &mut self,
+        since: Instant,
         episode: &Episode,
         demand: Demand,
         size: Size,
@@ -196,7 +219,7 @@ impl Plan {
         let allowed = by_number.as_ref().map(|allowed| allowed as _);
         let taken = self.room.take(demand, shape, allowed);
         if taken == Err(Refusal::Full) {
-            self.room.keep(demand, shape, allowed);
+            self.room.keep_since(Some(since), demand, shape, allowed);
         }
         taken.map(|hosts| self.names_of(hosts))
     }

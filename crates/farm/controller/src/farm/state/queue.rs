@@ -5,6 +5,7 @@ use super::{
     fitness::Fitnesses,
     job::{Open, place_of, recording_key},
     loss::Loss,
+    outlook::Costs,
     record::Lease,
     replica::{Recording, Replica},
 };
@@ -14,7 +15,7 @@ use crate::{
 };
 use lockstep_api::{BatchState, Cause, ClusterId, Team, link::Prefix};
 use lockstep_episode::{Episode, PlanNs};
-use lockstep_placing::Served;
+use lockstep_placing::{Kind, Served};
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     num::NonZeroU32,
@@ -58,6 +59,12 @@ pub struct Queue {
     /// From a loss that was the farm's doing until the next verdict.
     pub backoff: Option<Backoff>,
     pub waiting_for: Option<String>,
+    /// Why its last turn found no room, though cores were free.
+    pub hindrance: Option<String>,
+    /// For each submitted episode, the branches that start first.
+    first: HashMap<u32, Vec<u32>>,
+    /// What its verdicts have taken.
+    pub costs: Costs,
     /// Why the object store last refused results, until it next takes any.
     pub unstored: Option<String>,
     /// How far its last episode had got when it ended.
@@ -103,6 +110,9 @@ impl Queue {
             fitness,
             backoff,
             waiting_for,
+            hindrance: None,
+            first: HashMap::new(),
+            costs: Costs::default(),
             unstored: None,
             last_end_ns,
         }
@@ -182,8 +192,19 @@ impl Queue {
         let root = job.root;
         let recording = self.recordings.remove(&root).unwrap_or(Recording::None);
         self.waiting.insert((job.rank, root));
-        self.open.insert(root, Open { recording, ..Open::new(job) });
+        let first = self.first.get(&job.file).cloned().unwrap_or_default();
+        self.open.insert(root, Open { recording, first, ..Open::new(job) });
         root
+    }
+
+    /// Has the episodes and branches of these names start before the rest. It comes before any job is taken.
+    pub fn put_first(&mut self, names: &HashSet<String>) {
+        self.first = self.source.put_first(names);
+    }
+
+    /// The kind of some episode that it has taken from its source.
+    pub fn kind(&self) -> Option<Kind> {
+        self.waiting().chain(self.open.values()).next().map(|open| open.kind)
     }
 
     /// Takes another job from the source, and gives its root.

@@ -49,7 +49,10 @@ impl Open {
     /// The branch that an idle replica should fork now, or move on to. It leaves a time to a replica that is there first.
     pub fn next_for(&self, replica: &Replica, can_run: impl Fn(Pending) -> bool) -> Option<Pending> {
         let is_taken = |at_ns| self.replicas.iter().any(|other| other.at_ns == at_ns);
-        self.ahead_of(replica).find(|next| (next.0 == replica.at_ns || !is_taken(next.0)) && can_run(*next))
+        let next =
+            self.ahead_of(replica).find(|next| (next.0 == replica.at_ns || !is_taken(next.0)) && can_run(*next))?;
+        let mut first = self.first.iter().map(|branch| (next.0, Some(*branch)));
+        first.find(|first| self.pending.contains(first) && can_run(*first)).or(Some(next))
     }
 
     pub fn is_spent(&self, replica: &Replica) -> bool {
