@@ -138,6 +138,10 @@ their day, and [the performance page](../docs/performance.md) has the current on
 ## The farm
 
 - [How several controllers share one farm](controllers.md): *partly replaced by [forgetful-etcd.md](forgetful-etcd.md)*
+- [Passing an episode that waits for room](passing.md)
+- [Failures first, and repeating only those](repeating-failures.md)
+- [Signals for an autoscaler, and hosts that fall empty](autoscaling.md)
+- [What a farm asks of S3](requests-of-s3.md): a verdict's reads, the sweep's memory, deletions and credentials.
 - [How much work a host is given](admission.md): *partly replaced by [last-wave.md](last-wave.md)*
 - [What clusters share on a host](shortages.md)
 - [Whose fault a full disk is](full-disks.md)

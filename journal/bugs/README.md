@@ -514,6 +514,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [large-blocking-read-hangs](large-blocking-read-hangs.md) | A blocking read that waited for more than the buffers hold hung | mended |
 | [large-cluster-goes-to-hosts-that-are-too-small](large-cluster-goes-to-hosts-that-are-too-small.md) | An episode failed on small hosts while a large one was idle | mended |
 | [large-commits-pass-etcds-limit](large-commits-pass-etcds-limit.md) | A commit of many large values could pass etcd's limit on a request | mended |
+| [large-episode-keeps-short-batches-off-idle-hosts](large-episode-keeps-short-batches-off-idle-hosts.md) | A large episode keeps short batches off idle hosts | mended |
 | [large-heap-beats-its-time-out](large-heap-beats-its-time-out.md) | With a large heap, a task beat its time-out | narrowed |
 | [large-record-loses-every-host](large-record-loses-every-host.md) | One large record locked out every host that ran its episode | mended |
 | [large-records-lock-host-out](large-records-lock-host-out.md) | A host whose ended records passed 64 MiB could not join again | mended |

@@ -14,7 +14,8 @@ fn a_short_batch_passes_a_large_episode_that_waits_for_earlier_ones() {
     let await_reason = |batch, words| eventually(words, || nodes.batch(batch)["behind"].as_str()?.find(words));
     nodes.submit("earlier", &napper("earlier", 3000.0, 0), &[]);
     await_running("earlier");
-    nodes.submit("large", &(napper("large", 0.0, 0) + "memory = '9000GiB'"), &[]);
+    let member = |nth| format!("[[member]]\nname = 'm{nth}'\ncommand = ['sleep', '1d']\nmemory = '1TiB'\n");
+    nodes.submit("large", &(napper("large", 0.0, 0) + &String::from_iter((0..32).map(member))), &[]);
     await_reason("large", "large needs memory that running episodes hold");
     let forks = "[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'\n";
     nodes.write("short.toml", napper("short", 0.0, 0) + forks).lockstep(&["run", "short.toml", "--repeat", "2"]).ok();
