@@ -284,7 +284,7 @@ mod tests {
             let branch = |(nth, trunk): (usize, &u16)| Branch { name: nth.to_string(), faults: Vec::new(), trunk: *trunk };
             let episode = |(file, trunks): (usize, &Vec<u16>)| Episode {
                 branches: trunks.iter().enumerate().map(branch).collect(),
-                ..Episode::new(&format!("e{file}"), vec![Member::new("m", ["true"])])
+                ..Episode::new(format!("e{file}"), vec![Member::new("m", ["true"])])
             };
             let new = || Fixed::new(trunks.iter().enumerate().map(episode).collect(), repeat, 7, 0, Keeping::default(), false);
             let (all, set) = (starts(new()), |starts: &[_]| HashSet::<(String, u32, u64)>::from_iter(starts.to_vec()));
