@@ -9,3 +9,5 @@
 - **Cost:** One more request after each break.
 
 Since [etcd has gone](../one-truth.md), the script has a bucket at its quota.
+
+It came back with 8077012d, by which `collect` waits an hour for a store that is out. A store that still answers reads no longer counts as out.

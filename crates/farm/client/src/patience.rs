@@ -102,7 +102,7 @@ impl Client {
                     if self.outlasts_store
                         && may_pass(&error)
                         && outage.get_or_insert_with(Instant::now).elapsed() < LONGEST_OUTAGE
-                        && !leader_answers().await
+                        && !self.is_pinged(|_| true).await
                         && self.controller_answers().await =>
                 {
                     (self.on_wait)(&error)
@@ -130,13 +130,17 @@ impl Client {
     }
 
     async fn leader_answers(&self) -> bool {
+        self.is_pinged(|answer| !answer.headers().contains_key(LEADERLESS_HEADER)).await
+    }
+
+    /// A farm whose store is full answers with no leader. That is no outage, and needs a person.
+    async fn is_pinged(&self, counts: fn(&reqwest::Response) -> bool) -> bool {
         let ping = |server: &reqwest::Url| {
             let url = server.join("/v1/ping").expect("an HTTP URL has a path");
             self.http.get(url).bearer_auth(&self.token).timeout(STALL).send()
         };
-        let is_leaders =
-            |it: reqwest::Response| it.status().is_success() && !it.headers().contains_key(LEADERLESS_HEADER);
-        FuturesUnordered::from_iter(self.servers.iter().map(ping)).any(|it| ready(it.is_ok_and(is_leaders))).await
+        let is_answer = |it: reqwest::Response| it.status().is_success() && counts(&it);
+        FuturesUnordered::from_iter(self.servers.iter().map(ping)).any(|it| ready(it.is_ok_and(is_answer))).await
     }
 }
 
