@@ -24,3 +24,10 @@ Callers' clusters need no core to be placed, so packing would put them all on on
 
 An agent that exits when it is idle was not built. Whatever started it would start it again, unless that is the autoscaler, which has `host_clusters` and SIGTERM.
 The manual's query has not been run against Prometheus, nor with a real autoscaler.
+
+## The Helm chart
+
+Agents are a DaemonSet, since two agents' pods on one node cannot see each other's claims on cores. So what scales is the pool of nodes. Controllers are a StatefulSet, because agents need each one's own name.
+
+It passed `helm lint` and a strict dry run on kube-apiserver 1.34.3. Its two commands, run as plain processes with its arguments and variables and a folder for the bucket, made a farm that passed an episode.
+No kubelet has run it, and CI does not check it.
