@@ -20,6 +20,9 @@ type Settings struct {
 	Level string `json:"level,omitempty"`
 	// RecoversWithin is the number of seconds after the last fault within which a write must succeed.
 	RecoversWithin float64 `json:"recovers_within,omitempty"`
+	// SettlesWithin is the number of seconds for which the last read of a queue, a log or an eventually consistent
+	// set may lag. It is 30 by default.
+	SettlesWithin *float64 `json:"settles_within,omitempty"`
 	// Total is what a bank's accounts add up to.
 	Total *int64 `json:"total,omitempty"`
 }

@@ -509,6 +509,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [known-failed-test-hides-a-drivers-later-exception](known-failed-test-hides-a-drivers-later-exception.md) | A known failed test hid a driver's later exception | mended |
 | [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | mended |
 | [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | mended in the example |
+| [lagging-replica-counts-as-a-loss](lagging-replica-counts-as-a-loss.md) | A lagging replica counts as a loss | mended |
 | [lanes-change-what-guests-see](lanes-change-what-guests-see.md) | A host's idle cores changed how long work read, and how often races showed | mended |
 | [lanes-excuse-work-after-timers](lanes-excuse-work-after-timers.md) | In lanes, work after a timer was left off the clock | mended |
 | [large-blocking-read-hangs](large-blocking-read-hangs.md) | A blocking read that waited for more than the buffers hold hung | mended |
@@ -644,6 +645,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
 | [muted-assertion-hides-later-failure](muted-assertion-hides-later-failure.md) | A muted assertion hid every later failure of its branch | mended |
 | [muted-exit-of-a-service-mutes-its-test-commands](muted-exit-of-a-service-mutes-its-test-commands.md) | A mute of a service's exit muted its test commands | mended |
+| [muted-write-skew-hides-a-stale-read](muted-write-skew-hides-a-stale-read.md) | Muted write skew hides a stale read | mended |
 | [nappers-in-a-control-group-take-seconds](nappers-in-a-control-group-take-seconds.md) | In a control group, many nappers took seconds | mended |
 | [napping-threads-ignore-niceness](napping-threads-ignore-niceness.md) | Threads that napped took the CPU whatever their niceness or weight | mended |
 | [network-policy-is-taken-and-ignored](network-policy-is-taken-and-ignored.md) | A NetworkPolicy was taken and ignored | mended |
@@ -688,6 +690,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [one-unreadable-result-stops-every-backup](one-unreadable-result-stops-every-backup.md) | One unreadable result stopped every backup | mended |
 | [opaque-whiteout-makes-no-folder](opaque-whiteout-makes-no-folder.md) | A lone opaque whiteout made no folder | mended |
 | [open-stand-in-has-no-path](open-stand-in-has-no-path.md) | An open stand-in for the assertions' file had no path | mended |
+| [operations-after-the-last-check-go-unjudged](operations-after-the-last-check-go-unjudged.md) | A member's operations after the last check go unjudged | mended |
 | [operator-cannot-fork-a-teams-cluster](operator-cannot-fork-a-teams-cluster.md) | The operator could not keep a fork of a team's cluster | mended |
 | [operators-batch-for-a-team-is-called-damaged](operators-batch-for-a-team-is-called-damaged.md) | The operator's batch for a team was called damaged | mended |
 | [operators-open-requests-stop-every-teams-runs](operators-open-requests-stop-every-teams-runs.md) | The operator's open requests stopped every team's runs | mended |
@@ -858,6 +861,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
 | [recordings-of-one-cluster-at-once-failed](recordings-of-one-cluster-at-once-failed.md) | Recordings and saves of one cluster failed if they were asked for at once | mended |
+| [recovery-is-judged-amid-a-drivers-faults](recovery-is-judged-amid-a-drivers-faults.md) | A recovery is judged amid a driver's faults | mended |
 | [redis-crashes-and-long-messages-are-one-cause](redis-crashes-and-long-messages-are-one-cause.md) | Crashes of Redis, and messages of several lines, were one cause | mended |
 | [refused-cancel-still-takes-its-episodes](refused-cancel-still-takes-its-episodes.md) | A refused cancel still took its episodes | mended |
 | [refused-fault-is-asked-for-twice](refused-fault-is-asked-for-twice.md) | The drivers' library asked twice for a fault that was refused | mended |
@@ -906,6 +910,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
 | [restart-policy-starts-a-service-during-its-shutdown](restart-policy-starts-a-service-during-its-shutdown.md) | A restart policy started a service during its shutdown | mended |
+| [restarted-driver-inherits-its-clients](restarted-driver-inherits-its-clients.md) | A restarted driver inherits its clients | mended |
 | [restarted-service-keeps-a-replaced-file](restarted-service-keeps-a-replaced-file.md) | A restarted service kept a replaced file | mended |
 | [restarted-service-keeps-its-changed-hosts-file](restarted-service-keeps-its-changed-hosts-file.md) | A restarted service kept its changed `/etc/hosts` | mended |
 | [restarted-service-keeps-its-network-stack](restarted-service-keeps-its-network-stack.md) | A restarted service kept its network stack | mended |
@@ -1274,6 +1279,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [tmpfs-takes-a-range-of-zeroes](tmpfs-takes-a-range-of-zeroes.md) | A tmpfs takes `FALLOC_FL_ZERO_RANGE` | mended |
 | [todo-test-of-node-is-a-failure](todo-test-of-node-is-a-failure.md) | A todo test of Node.js was a failure | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
+| [transactions-pass-that-no-order-explains](transactions-pass-that-no-order-explains.md) | Transactions pass that no order explains | mended |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | mended |
 | [trial-restore-is-later-taken-for-the-farm](trial-restore-is-later-taken-for-the-farm.md) | A trial of a restore was later taken for the farm | mended |
 | [tries-without-a-log-grow-the-head](tries-without-a-log-grow-the-head.md) | Each failed try to begin a log again grew the head | mended |

@@ -144,12 +144,16 @@ class History:
         level: str | None = None,
         failed_on: type[Exception] | tuple[type[Exception], ...] = (),
         recovers_within: float | None = None,
+        settles_within: float = 30,
         total: int | None = None,
     ) -> None:
         self._name, self._model = name, model or "register"
         named = failed_on if isinstance(failed_on, tuple) else (failed_on,)
         self._failed_on: tuple[type[Exception], ...] = (NotDone, *named)
         self._settings = {"model": self._model, "level": level, "recovers_within": recovers_within, "total": total}
+        may_lag = model in ("queue", "log") or level == "eventually-consistent"
+        self._lag = settles_within if may_lag else None
+        self._settings["settles_within"] = self._lag
         # With no model it is checked apart from the member's other histories, and only on request.
         self._instance = None if model else os.urandom(4).hex()
         self._is_open = False
@@ -266,6 +270,7 @@ class History:
             thread.start()
         for thread in threads:
             thread.join(max(0, end + patience - time.monotonic()))
+        time.sleep(self._lag or 0)
         try:
             with contextlib.closing(_Client(self, perform, connect)) as last:
                 workload.finish(self, lambda operation: last.insist(operation, nodes, patience))
@@ -392,14 +397,14 @@ class _Registers(_Workload):
 
 
 class _Lists(_Workload):
-    write = "append"
-
     def draw(self) -> Operation:
-        return Operation("txn", [self.step() for _ in range(_luck.randint(1, 4))])
+        return Operation("txn", [step for _ in range(_luck.randint(1, 4)) for step in self.steps(self.key(64))])
 
-    def step(self) -> list[object]:
-        key = self.key(64)
-        return ["r", key, None] if _luck.random() < 0.5 else [self.write, key, self.uses[key]]
+    def steps(self, key: str) -> list[list[object]]:
+        return [["r", key, None]] if _luck.random() < 0.5 else self.write(key)
+
+    def write(self, key: str) -> list[list[object]]:
+        return [["append", key, self.uses[key]]]
 
     def finish(self, history: History, insist: _Insist) -> None:
         for key in list(self.uses):
@@ -407,7 +412,9 @@ class _Lists(_Workload):
 
 
 class _Cells(_Lists):
-    write = "w"
+    def write(self, key: str) -> list[list[object]]:
+        # Only a read shows which value a write replaces.
+        return [["r", key, None], ["w", key, self.uses[key]]]
 
 
 class _Set(_Workload):

@@ -31,11 +31,15 @@ pub struct CheckHistory {
     /// What a bank's accounts add up to [default: what the history says, or else its first read]
     #[arg(long)]
     total: Option<i64>,
+    /// How long the last read of a queue, a log or an eventually consistent set may lag [default: what the history says, or else 30]
+    #[arg(long, value_name = "SECONDS")]
+    settles_within: Option<f64>,
 }
 
 impl CheckHistory {
     pub fn run(self, printer: Printer) -> Result<Exit> {
-        let settings = Settings { model: self.model, level: self.level, total: self.total, recovers_within: None };
+        let Self { model, level, total, settles_within, .. } = self;
+        let settings = Settings { model, level, total, settles_within, recovers_within: None };
         if self.model.is_some() {
             settings.model_and_level().map_err(|why| Exit::BAD_INPUT.because(why))?;
         }

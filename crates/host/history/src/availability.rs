@@ -2,7 +2,7 @@
 
 use crate::{
     Verdict,
-    history::{Id, NEVER, Operations, Outcome},
+    history::{Id, NEVER, Operation, Operations, Outcome},
     judgement::{Anomalies, Example},
 };
 use itertools::Itertools;
@@ -20,6 +20,35 @@ pub enum Faults {
     Ongoing,
     /// The last, if there was any, began or ended at `last_ns`.
     Over { last_ns: Option<i64>, now_ns: i64 },
+    /// None is planned, but a driver or a caller has asked for one that it may yet undo.
+    Held { last_ns: i64, now_ns: i64 },
+}
+
+/// A replica that lags looks like one that has lost a write, so the user says for how long it may lag.
+#[derive(Clone, Copy, Default)]
+pub struct Settling {
+    pub seconds: f64,
+    pub faults: Faults,
+}
+
+impl Settling {
+    /// Whether what an earlier operation showed has had its time, with no fault, to reach a read.
+    pub fn is_over(self, shown: &Operation, read: &Operation) -> bool {
+        let calm_ns = match self.faults {
+            _ if self.seconds == 0.0 => return true,
+            Faults::Ongoing | Faults::Held { .. } => return false,
+            Faults::Over { last_ns: Some(last_ns), .. } => last_ns.max(shown.end_ns),
+            _ => shown.end_ns,
+        };
+        read.call_ns.saturating_sub(calm_ns) as f64 >= self.seconds * 1e9
+    }
+
+    pub fn doubt(self) -> Verdict {
+        Verdict::Unproven(format!(
+            "what its last read lacks may only be late: read {} s after the last write and fault, or set `settles_within`",
+            self.seconds
+        ))
+    }
 }
 
 /// An operation counts where it ended.
@@ -58,7 +87,7 @@ pub fn check_recovery(operations: &Operations, faults: Faults, seconds: f64, fou
         Faults::Ongoing => {
             return Verdict::Unproven("its recovery was last checked before its faults were over".into());
         }
-        Faults::Over { last_ns: Some(last_ns), now_ns } => (last_ns, now_ns),
+        Faults::Over { last_ns: Some(last_ns), now_ns } | Faults::Held { last_ns, now_ns } => (last_ns, now_ns),
     };
     let due_ns = last_ns.saturating_add((seconds * 1e9) as i64);
     let writes = || (0..).zip(&operations.all).filter(|(_, it)| it.is_write);
@@ -66,6 +95,9 @@ pub fn check_recovery(operations: &Operations, faults: Faults, seconds: f64, fou
     let recovered_ns = recovered.map(|(_, it)| it.end_ns).min();
     if recovered_ns.is_some_and(|at_ns| at_ns <= due_ns) {
         return Verdict::Sound;
+    }
+    if let Faults::Held { .. } = faults {
+        return Verdict::Unproven("it had not recovered, but a fault that was asked for was still in force".into());
     }
     // Only clients that were still refused, or still waiting, when the time was up show that the system was down.
     let is_late = |end, end_ns| if end == NEVER { now_ns > due_ns } else { end_ns > due_ns };

@@ -1,7 +1,8 @@
 //! One history: pairs each call with its outcome, and has its model look at both.
 
 use crate::{
-    Faults, Judgement, Level, Model, Settings, Verdict, availability,
+    Faults, Judgement, Level, Model, Settings, Verdict,
+    availability::{self, Settling},
     bank::Bank,
     judgement::Anomalies,
     log::Logs,
@@ -15,6 +16,8 @@ use lockstep_record::history::HistoryReport;
 
 /// This keeps every count of operations, steps and edges within 32 bits.
 pub const MAX_OPERATIONS: usize = 50_000_000;
+/// The default. The drivers' library waits as long before its last reads.
+const SETTLES_WITHIN: f64 = 30.0;
 /// The position of an end that never came.
 pub const NEVER: u32 = u32::MAX;
 
@@ -115,6 +118,7 @@ pub struct Operations {
     nodes: IndexSet<Option<Atom>>,
     errors: IndexMap<Id, Atom>,
     pub has_times: bool,
+    pub settling: Settling,
 }
 
 impl std::ops::Index<Id> for Operations {
@@ -197,7 +201,7 @@ impl History {
             Some(checker) => checker,
             None => self.checker.insert(checker_of(self.settings())?),
         };
-        let Operations { all, atoms, clients, nodes, errors, has_times } = &mut self.operations;
+        let Operations { all, atoms, clients, nodes, errors, has_times, .. } = &mut self.operations;
         let client = clients.entry([line.member, line.process].map(|part| part.map(|part| atoms.of(part))));
         let (place, awaited) = (client.index() as u32, client.or_default());
         let (position, at_ns) = (self.positions, line.time.unwrap_or(self.positions.into()));
@@ -234,7 +238,9 @@ impl History {
         Ok(())
     }
 
-    pub fn judge(self, name: &str, faults: Faults) -> Judgement {
+    pub fn judge(mut self, name: &str, faults: Faults) -> Judgement {
+        self.operations.settling =
+            Settling { seconds: self.settings().settles_within.unwrap_or(SETTLES_WITHIN), faults };
         let (settings, operations, mut found) = (self.settings(), &self.operations, Anomalies::default());
         let (model, level): (Model, Level) = match settings.model_and_level() {
             Ok(both) => both,

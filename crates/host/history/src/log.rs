@@ -164,6 +164,7 @@ impl Check<'_> {
             Call::Send(_) => None,
         });
         let last = polls.clone().map(|(id, ..)| id).max();
+        let mut may_lag = false;
         for (id, from, pairs) in polls {
             let offsets = pairs.iter().map(|(offset, _)| *offset).sorted().collect_vec();
             let Some(end) = offsets.last().copied().or((Some(id) == last).then_some(i64::MAX)) else { continue };
@@ -171,6 +172,10 @@ impl Check<'_> {
                 operations[*shower].end < operations[id].call && offsets.binary_search(offset).is_err()
             };
             for (offset, (message, shower, _)) in known.extract_if(from..=end.max(from), is_skipped) {
+                if offsets.is_empty() && !operations.settling.is_over(&operations[shower], &operations[id]) {
+                    may_lag = true;
+                    continue;
+                }
                 self.add(
                     "lost-message",
                     &[id, shower],
@@ -180,6 +185,7 @@ impl Check<'_> {
             }
         }
         match known.values().all(|(.., is_polled)| *is_polled) {
+            true if may_lag => operations.settling.doubt(),
             true => Verdict::Sound,
             false => Verdict::Unproven("no `poll` of it reached its last `send`".to_owned()),
         }

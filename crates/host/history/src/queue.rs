@@ -118,7 +118,7 @@ impl Checker for Queue {
 
     fn check(self: Box<Self>, operations: &Operations, found: &mut Anomalies) -> Verdict {
         let drain = self.with(Kind::Drain, Outcome::Done, operations).pop();
-        let (mut missing, mut is_undrained) = (Vec::new(), false);
+        let (mut missing, mut is_undrained, mut may_lag) = (Vec::new(), false, false);
         for (&atom, Message { enqueues, deliveries, may_be_taken }) in &self.messages {
             let example = |ids: &[Id], what| {
                 let message = operations.atoms.show(atom);
@@ -132,7 +132,10 @@ impl Checker for Queue {
             match (&deliveries[..], enqueue) {
                 ([], Some(enqueue)) if !may_be_taken && operations[enqueue].outcome == Outcome::Done => match drain {
                     Some(drain) if operations[enqueue].end < operations[drain].call => {
-                        missing.push((drain, enqueue, atom))
+                        match operations.settling.is_over(&operations[enqueue], &operations[drain]) {
+                            true => missing.push((drain, enqueue, atom)),
+                            false => may_lag = true,
+                        }
                     }
                     _ => is_undrained = true,
                 },
@@ -175,6 +178,7 @@ impl Checker for Queue {
                 Verdict::Unproven("no `enqueue` of it completed".to_owned())
             }
             () if is_undrained => Verdict::Unproven("no `drain` of it completed after its last `enqueue`".to_owned()),
+            () if may_lag => operations.settling.doubt(),
             () => Verdict::Sound,
         }
     }

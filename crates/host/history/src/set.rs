@@ -100,7 +100,7 @@ impl Checker for Set {
         known.sort_by_key(|(proof, _)| operations[*proof].end);
         // The last read comes first, so that what is lost does not count as stale too.
         let earlier = self.reads.iter().filter(|(read, _)| read != last && self.level == Level::Linearizable);
-        let (mut is_missed, mut is_unread) = (vec![false; proofs.len()], false);
+        let (mut is_missed, mut is_unread, mut may_lag) = (vec![false; proofs.len()], false, false);
         last_seen_by.fill(NEVER);
         for (read, places) in self.reads.iter().filter(|(read, _)| read == last).chain(earlier) {
             places.iter().for_each(|place| last_seen_by[*place as usize] = *read);
@@ -110,7 +110,11 @@ impl Checker for Set {
             // A few missing elements are enough to name, and keep the work in proportion to the reads.
             let missing = owed.iter().filter(|(_, place)| last_seen_by[*place] != *read);
             for &(proof, place) in missing.take(if read == last { usize::MAX } else { 100 }) {
-                if !std::mem::replace(&mut is_missed[place], true) {
+                if self.level != Level::Linearizable
+                    && !operations.settling.is_over(&operations[proof], &operations[*read])
+                {
+                    may_lag = true;
+                } else if !std::mem::replace(&mut is_missed[place], true) {
                     let (name, which) =
                         if read == last { ("lost-write", ", the last read,") } else { ("stale-read", "") };
                     let sentence = || format!("T1{which} lacks {}, which was there since T2 ended.", show(place));
@@ -121,6 +125,7 @@ impl Checker for Set {
         match () {
             () if known.is_empty() => Verdict::Unproven("nothing was added to it".to_owned()),
             () if is_unread => Verdict::Unproven(UNREAD.to_owned()),
+            () if may_lag => operations.settling.doubt(),
             () => Verdict::Sound,
         }
     }

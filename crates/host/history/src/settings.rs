@@ -66,6 +66,8 @@ pub struct Settings {
     pub level: Option<Level>,
     /// The seconds after the last fault within which a write must succeed.
     pub recovers_within: Option<f64>,
+    /// The seconds for which the last read of a queue, a log or an eventually consistent set may lag.
+    pub settles_within: Option<f64>,
     /// What a bank's accounts add up to. Without it, the first read says.
     pub total: Option<i64>,
 }
@@ -77,6 +79,7 @@ impl Settings {
             model: self.model.or(other.model),
             level: self.level.or(other.level),
             recovers_within: self.recovers_within.or(other.recovers_within),
+            settles_within: self.settles_within.or(other.settles_within),
             total: self.total.or(other.total),
         }
     }
@@ -89,6 +92,9 @@ impl Settings {
         }
         if self.recovers_within.is_some_and(|seconds| !seconds.is_finite() || seconds <= 0.0) {
             return Err("`recovers_within` must be a number of seconds above 0".to_owned());
+        }
+        if self.settles_within.is_some_and(|seconds| !seconds.is_finite() || seconds < 0.0) {
+            return Err("`settles_within` must be a number of seconds".to_owned());
         }
         Ok((model, level))
     }

@@ -49,7 +49,7 @@ impl World {
         };
         let holder = member.filter(|_| action.stops_or_starts()).and_then(|member| self.life(member).holder(action));
         self.note_fault(action, at_ns);
-        self.histories.last_fault_ns = Some(at_ns);
+        self.histories.note_fault(at_ns);
         self.note_date(action, (at_ns, by));
         if self.plan.part == 0 {
             let text = action.to_line(&self.plan.names);

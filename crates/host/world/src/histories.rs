@@ -2,11 +2,12 @@
 //!
 //! One member's history is checked as soon as it asks. One that several members record is *joined*: the request goes to all
 //! parts, each sends what its members have recorded since the last time, and the asker's part checks it once all have.
+//! At the verdict, each member that is still at work asks for a last check, if it needs one.
 
 use super::{StopReason, World, assertions::clipped};
 use lockstep_history::{Faults, Judgement, Settings, Verdict, kept, register};
 use lockstep_record::{Cause, history::Role};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,7 +46,9 @@ pub(super) struct Histories {
     used: BTreeMap<u16, [usize; 2]>,
     /// What this part has yet to ask for, with the slot of the member for which it does.
     requests: Vec<(usize, StopReason)>,
-    pub last_fault_ns: Option<u64>,
+    last_fault_ns: Option<u64>,
+    /// The last checks have been asked for.
+    are_closed: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -65,11 +68,28 @@ struct History {
 struct Log {
     text: String,
     sent_bytes: usize,
-    /// When it began, or had its first operation, until a check has covered that.
+    /// The time of the last check, and of the first thing since then that calls for another.
+    checked_ns: u64,
     unchecked_ns: Option<u64>,
-    has_call: bool,
-    /// Its member has asked for a check since its last line.
+    /// It has `recovers_within`, so a fault calls for a check as a line does.
+    must_recover: bool,
+    /// Its member has asked for a check since the last such thing.
     is_settled: bool,
+}
+
+impl Log {
+    fn unsettle(&mut self, at_ns: u64) {
+        self.unchecked_ns.get_or_insert(at_ns);
+        self.is_settled = false;
+    }
+
+    fn note_check(&mut self, at_ns: u64) {
+        self.checked_ns = at_ns;
+        if self.unchecked_ns.is_some_and(|unchecked_ns| unchecked_ns <= at_ns) {
+            let times_ns = self.text.lines().rev().filter_map(|line| kept::time_of(line.as_bytes()));
+            self.unchecked_ns = times_ns.take_while(|its_ns| *its_ns > at_ns).last();
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,9 +107,17 @@ struct Heading {
     kind: String,
     #[serde(default)]
     instance: String,
+    recovers_within: Option<IgnoredAny>,
 }
 
 impl Histories {
+    pub fn note_fault(&mut self, at_ns: u64) {
+        self.last_fault_ns = Some(at_ns);
+        let logs =
+            self.by_name.values_mut().flat_map(|history| history.logs.values_mut().flat_map(|it| it.values_mut()));
+        logs.filter(|log| log.must_recover).for_each(|log| log.unsettle(at_ns));
+    }
+
     /// Whether a check that was asked for by then may still fail the episode.
     pub fn are_being_checked(&self, until_ns: u64) -> bool {
         self.checks.iter().any(|check| check.at_ns <= until_ns)
@@ -118,18 +146,20 @@ impl World {
     /// Takes a line of the history with this name, and returns it as it is kept.
     pub(super) fn hear_operation(&mut self, slot: usize, at_ns: u64, name: &str, line: &[u8]) -> Vec<u8> {
         let record = &self.members[slot].record;
-        let line = kept::stamped(line, &record.name, at_ns);
+        // A command that starts again has the same process ids, but its clients are new ones.
+        let line = match self.life(record.index).restarts() {
+            0 => kept::stamped(line, &record.name, at_ns),
+            restarts => kept::stamped(line, &format!("{}#{}", record.name, restarts + 1), at_ns),
+        };
         let text = str::from_utf8(&line).map_err(|error| error.to_string());
         match text.and_then(|text| Ok((text, serde_json::from_str(text).map_err(|error| error.to_string())?))) {
             Err(why) => self.give_up(slot, at_ns, name, &format!("a line of it is malformed: {}", clipped(&why))),
-            Ok((_, Heading { kind, instance })) if kind == "check" => self.ask_check(slot, at_ns, name, &instance),
-            Ok((text, Heading { kind, instance })) => {
+            Ok((_, Heading { kind, instance, .. })) if kind == "check" => self.ask_check(slot, at_ns, name, &instance),
+            Ok((text, Heading { instance, recovers_within, .. })) => {
                 if let Some(log) = self.log_with_room(slot, at_ns, name, instance, text.len(), HistoryNews::Opened) {
-                    if log.text.is_empty() || kind == "invoke" && !std::mem::replace(&mut log.has_call, true) {
-                        log.unchecked_ns = Some(at_ns);
-                    }
                     log.text.extend([text, "\n"]);
-                    log.is_settled = false;
+                    log.must_recover |= recovers_within.is_some();
+                    log.unsettle(at_ns);
                 }
             }
         }
@@ -199,6 +229,32 @@ impl World {
         }
     }
 
+    /// Called at each stop. Once the verdict is known, the episode waits for a word from each member that it did not wait for.
+    pub fn close_histories(&mut self) {
+        let is_open = !self.histories.are_closed && !self.histories.by_name.is_empty();
+        let Some(at_ns) = is_open.then(|| self.verdict_ns()).flatten() else { return };
+        self.histories.are_closed = true;
+        let histories = self.histories.by_name.iter().filter(|(_, history)| !history.has_own_times);
+        let users = histories.flat_map(|(name, history)| history.members.iter().map(|member| (name.clone(), *member)));
+        let in_background = users.filter(|(_, member)| !self.plan.episode.members[usize::from(*member)].verdict);
+        for (name, member) in Vec::from_iter(in_background) {
+            self.histories.checks.push(Check { name: name.clone(), member, at_ns, awaited: BTreeSet::new() });
+            let Some(slot) = self.slot_of(member) else { continue };
+            let log = self.histories.by_name[&name].logs.get(&member).and_then(|logs| logs.get(""));
+            // What a check has found after the verdict does not count.
+            if log.is_some_and(|log| log.checked_ns > at_ns || log.unchecked_ns.is_some_and(|its_ns| its_ns <= at_ns)) {
+                self.ask_check(slot, at_ns, &name, "");
+            }
+            self.tell_of_history(slot, at_ns, &name, HistoryNews::Checked);
+        }
+    }
+
+    /// Whether only checks of histories have kept the episode going until this time.
+    pub(super) fn waits_only_for_histories(&self, at_ns: u64) -> bool {
+        let is_waiting = |done_ns| done_ns < at_ns && self.histories.are_being_checked(done_ns);
+        self.verdict_ns().is_some_and(is_waiting) && !self.awaits_trial()
+    }
+
     fn ask_check(&mut self, slot: usize, at_ns: u64, name: &str, instance: &str) {
         let (member, faults) = (self.members[slot].record.index, self.state_of_faults(at_ns));
         let history = self.histories.by_name.get_mut(name);
@@ -210,7 +266,7 @@ impl World {
         if is_joined {
             return self.tell_of_history(slot, at_ns, name, HistoryNews::WantsCheck);
         }
-        log.unchecked_ns = None;
+        log.note_check(at_ns);
         for judgement in kept::judge(&[log.text.as_bytes()], at_ns, Settings::default(), faults) {
             self.report(slot, &judgement);
             self.conclude(slot, at_ns, name, judgement, !instance.is_empty());
@@ -218,9 +274,11 @@ impl World {
     }
 
     fn state_of_faults(&self, now_ns: u64) -> Faults {
-        match self.faults.is_empty() {
-            true => Faults::Over { last_ns: self.histories.last_fault_ns.map(|ns| ns as i64), now_ns: now_ns as i64 },
-            false => Faults::Ongoing,
+        let (last_ns, now_ns) = (self.histories.last_fault_ns.map(|ns| ns as i64), now_ns as i64);
+        match last_ns {
+            _ if !self.faults.is_empty() => Faults::Ongoing,
+            Some(last_ns) if self.faults_in_force().any(|(_, (_, by))| by.asks()) => Faults::Held { last_ns, now_ns },
+            _ => Faults::Over { last_ns, now_ns },
         }
     }
 
@@ -242,6 +300,12 @@ impl World {
                     own_slot.into_iter().for_each(|slot| self.give_up(slot, at_ns, name, &why));
                 }
             }
+            HistoryNews::WantsCheck
+                if self
+                    .histories
+                    .checks
+                    .iter()
+                    .any(|it| it.name == name && it.at_ns == at_ns && !it.awaited.is_empty()) => {}
             HistoryNews::WantsCheck => {
                 let awaited = history.members.clone();
                 awaited.iter().for_each(|member| self.send_recorded(*member, name, now_ns));
@@ -260,7 +324,8 @@ impl World {
                     .for_each(|it| self.check_joined(it, now_ns));
             }
             HistoryNews::Checked => {
-                let place = self.histories.checks.iter().position(|check| check.name == name && check.member == member);
+                let is_over = |check: &Check| check.name == name && check.member == member && check.awaited.is_empty();
+                let place = self.histories.checks.iter().position(is_over);
                 _ = place.map(|place| self.histories.checks.remove(place));
             }
         }
@@ -289,7 +354,7 @@ impl World {
         let has_instances = history.logs.values().flatten().any(|(instance, _)| !instance.is_empty());
         let (advice, mut texts) = (has_instances.then_some(JOINED), Vec::new());
         for log in history.logs.values_mut().flat_map(|logs| logs.values_mut()) {
-            log.unchecked_ns.take_if(|unchecked_ns| *unchecked_ns <= at_ns);
+            log.note_check(at_ns);
             // A later check may have begun to send more.
             texts.push(&log.text.as_bytes()[..log.text.rfind('\n').map_or(0, |end| end + 1)]);
         }
@@ -338,10 +403,7 @@ impl World {
         let of_history = |(name, history): (&String, &History)| {
             let unchecked = history.logs.iter().filter_map(|(member, logs)| {
                 let (at_ns, member) = (logs.get("")?.unchecked_ns?, &self.plan.names[usize::from(*member)]);
-                Some((
-                    at_ns,
-                    format!("{name} was not checked, since {member} neither asked for that nor exited with 0"),
-                ))
+                Some((at_ns, format!("{name} was not checked to its end: have {member} ask for that, or exit with 0")))
             });
             unchecked.chain(history.doubt.clone()).min()
         };

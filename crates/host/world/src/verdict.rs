@@ -128,7 +128,7 @@ fn keep_earliest(known: &mut Option<Failure>, failure: &Failure) -> bool {
 impl World {
     /// All parts hear of it at one stop. Its own may not have known of the verdict yet.
     pub(super) fn hear_failure(&mut self, failure: &Failure) {
-        if self.is_left_behind(failure) {
+        if self.is_left_behind(failure) || self.waits_only_for_histories(failure.at_ns) {
             self.findings.own_failure.take_if(|own| own == failure);
         } else {
             keep_earliest(&mut self.findings.failure, failure);

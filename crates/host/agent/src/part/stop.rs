@@ -64,6 +64,8 @@ impl Stop<'_> {
         self.callers.book_stages(self.books);
         self.tend_services()?;
         self.callers.note_pause(self.books, at_ns, was_steered);
+        self.books.world.close_histories();
+        self.books.ask_for_histories(at_ns);
         self.books.ask_next_tick();
         let ending = self.books.recorder.ending_as_recorded(self.books.world.ending(at_ns), at_ns);
         let ending = ending.filter(|_| self.books.world.control.may_end());

@@ -1,6 +1,7 @@
 //! Transactions that write and read single values. Each value is written once, so a read shows whose write it saw.
 //!
-//! It does not show which write came next. Only what certainly follows is inferred, so an anomaly may go unseen.
+//! It does not show which write came next. An anomaly is reported from what certainly follows, and a history passes
+//! only if one whole order of each key's writes explains it.
 
 use super::{
     Rules,
@@ -12,7 +13,7 @@ use crate::{
     Level, Verdict,
     history::{Checker, Id, Line, Operations, Outcome},
     judgement::{Anomalies, Example},
-    value::{Atom, Atoms, IndexMap},
+    value::{Atom, Atoms, IndexMap, IndexSet},
 };
 use itertools::Itertools;
 
@@ -79,6 +80,7 @@ impl Checker for Cells {
             inference.versions.entry((key, None)).or_default().later.push(id);
         }
         // Ordering reads by time too would make any stale read look like a cycle of writes, so that comes last.
+        let mut has_cycle = false;
         for orders_reads in [false, true] {
             inference.order_by_time(orders_reads);
             let cycles = cycles::find(&inference.graph().0, self.rules);
@@ -86,13 +88,20 @@ impl Checker for Cells {
                 let name = if orders_reads { "incompatible-order".to_owned() } else { cycle.name() };
                 found.add_sized(&name, cycle.0.len(), || inference.explain(cycle));
             }
-            if !cycles.is_empty() || self.rules.orders.is_empty() {
+            has_cycle = !cycles.is_empty();
+            if has_cycle || self.rules.orders.is_empty() {
                 break;
             }
         }
-        match inference.versions.iter().any(|((_, writer), uses)| writer.is_some() && !uses.readers.is_empty()) {
+        if !inference.versions.iter().any(|((_, writer), uses)| writer.is_some() && !uses.readers.is_empty()) {
+            return Verdict::Unproven("no completed read of it saw another transaction's write".to_owned());
+        } else if has_cycle {
+            return Verdict::Sound;
+        }
+        inference.guess_order();
+        match cycles::find(&inference.graph().0, self.rules).is_empty() {
             true => Verdict::Sound,
-            false => Verdict::Unproven("no completed read of it saw another transaction's write".to_owned()),
+            false => super::unknown_order("read each key before writing it, or use list-append"),
         }
     }
 }
@@ -220,6 +229,31 @@ impl Inference<'_> {
             let Some(writer) = writer.filter(|writer| (*writer != id) == orders_reads) else { continue };
             for (_, version) in latest.get(&scope(id, key)).into_iter().flatten().filter(|it| it.1.1 != Some(writer)) {
                 self.versions.entry(*version).or_default().later.push(writer);
+            }
+        }
+    }
+
+    /// Puts each key's versions in one likely order. A write that has read the key stays next to the version that it read.
+    fn guess_order(&mut self) {
+        let places = self.graph().likely_order(self.cells.rules, self.operations);
+        let committed = self.writers.iter().filter(|(_, (id, is_last))| *is_last && self.is_committed[*id as usize]);
+        let versions = committed.map(|(&(key, _), &(id, _))| (key, id)).sorted_by_key(|(_, id)| places[*id as usize]);
+        let versions = IndexSet::from_iter(versions);
+        let updater = |(key, writer): Version| {
+            let readers = self.versions.get(&(key, writer)).filter(|_| self.cells.rules.reads_repeat())?.readers.iter();
+            readers.copied().find(|reader| versions.contains(&(key, *reader)))
+        };
+        let (mut orders, mut placed) = (IndexMap::<Atom, Vec<Id>>::default(), IndexSet::default());
+        for &(key, id) in &versions {
+            let order = orders.entry(key).or_default();
+            for first in order.is_empty().then(|| updater((key, None))).into_iter().chain([Some(id)]) {
+                let chain = std::iter::successors(first, |id| updater((key, Some(*id))));
+                order.extend(chain.take_while(|id| placed.insert((key, *id))));
+            }
+        }
+        for (key, order) in orders {
+            for (one, next) in order.into_iter().tuple_windows() {
+                self.versions.entry((key, Some(one))).or_default().later.push(next);
             }
         }
     }

@@ -72,16 +72,17 @@ impl Cycle {
     }
 }
 
-/// The gravest cycle of each knot of transactions. An order counts only where the knot has no cycle without it.
+/// The gravest cycle of each knot of transactions. An order counts only where it makes a graver cycle than the knot has
+/// without it, so that muting a mild anomaly hides no grave one.
 pub fn find(graph: &Graph, rules: Rules) -> Vec<Cycle> {
-    let (mut cycles, mut blamed) = (Vec::new(), foldhash::HashSet::default());
+    let (mut cycles, mut blamed) = (Vec::new(), foldhash::HashMap::<Id, Shape>::default());
     for knot in knots(graph, |edge| rules.shape.allows(edge)) {
         for orders in 0..=rules.orders.len() {
             for part in knots(&knot, |edge| !rules.orders[orders..].contains(&edge)) {
-                if !part.node_weights().flatten().any(|id| blamed.contains(id))
-                    && let Some(cycle) = gravest(&part, rules.shape)
-                {
-                    blamed.extend(part.node_weights().flatten().copied());
+                let known = part.node_weights().flatten().filter_map(|id| blamed.get(id).copied()).min();
+                let is_wanted = |shape| shape <= rules.shape && known.is_none_or(|known| shape < known);
+                if let Some((shape, cycle)) = gravest(&part, is_wanted) {
+                    blamed.extend(part.node_weights().flatten().map(|id| (*id, shape)));
                     cycles.push(cycle);
                 }
             }
@@ -109,9 +110,12 @@ fn knots(graph: &Graph, counts: impl Fn(Edge) -> bool) -> impl Iterator<Item = G
     })
 }
 
-fn gravest(knot: &Graph, most: Shape) -> Option<Cycle> {
+fn gravest(knot: &Graph, is_wanted: impl Fn(Shape) -> bool) -> Option<(Shape, Cycle)> {
     let shapes = [Shape::Writes, Shape::Flow, Shape::Single, Shape::Nonadjacent, Shape::Any];
-    shapes.into_iter().take_while(|shape| *shape <= most).find_map(|shape| Search::new(knot, shape).shortest())
+    shapes
+        .into_iter()
+        .take_while(|shape| is_wanted(*shape))
+        .find_map(|shape| Some((shape, Search::new(knot, shape).shortest()?)))
 }
 
 /// A node, and whether the walk has just missed a write.

@@ -2,8 +2,13 @@
 //!
 //! Where many come before many, their edges go through a further node, a *hub*, so that the graph stays linear in size.
 
+use super::{Rules, cycles::Shape};
 use crate::history::{Id, Operations, Outcome};
-use petgraph::graph::{DiGraph, NodeIndex};
+use itertools::Itertools;
+use petgraph::{
+    graph::{DiGraph, NodeIndex},
+    visit::{DfsPostOrder, EdgeFiltered, Reversed},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Edge {
@@ -66,6 +71,20 @@ impl Dependencies {
         if from != to {
             self.0.add_edge(NodeIndex::from(from), NodeIndex::from(to), edge);
         }
+    }
+
+    /// Each node's place in a likely order of commits: that of the ends, but each after all that it must follow.
+    pub fn likely_order(&self, rules: Rules, operations: &Operations) -> Vec<u32> {
+        let binds =
+            EdgeFiltered::from_fn(&self.0, |edge| rules.shape == Shape::Any || *edge.weight() != Edge::ReadWrite);
+        let (mut walk, mut places, mut next) = (DfsPostOrder::empty(&self.0), vec![0; self.0.node_count()], 0);
+        for id in (0..operations.all.len() as Id).sorted_by_key(|id| operations[*id].done_by()) {
+            walk.move_to(id.into());
+            while let Some(node) = walk.next(Reversed(&binds)) {
+                (places[node.index()], next) = (next, next + 1);
+            }
+        }
+        places
     }
 
     /// Nothing is known to come after a transaction of unknown outcome.

@@ -3,7 +3,8 @@
 //! Every read of a key must be a prefix of its longest. So a read is compared as it comes, and only its length is kept.
 
 use super::{
-    Rules, cycles,
+    Rules,
+    cycles::{self, Shape},
     graph::{Dependencies, Edge},
     steps_of_line,
 };
@@ -11,7 +12,7 @@ use crate::{
     Level, Verdict,
     history::{Checker, Id, Line, Operations, Outcome},
     judgement::Anomalies,
-    value::{Atom, Atoms, IndexMap, Value},
+    value::{Atom, Atoms, IndexMap, IndexSet, Value},
 };
 use itertools::Itertools;
 use std::ops::Range;
@@ -19,6 +20,8 @@ use std::ops::Range;
 const MAX_STEPS: usize = 500_000_000;
 /// Of the reads that are no prefix, so many are kept whole.
 const MAX_STRAY_READS: usize = 1000;
+/// How many orders of the unread appends are tried.
+const MAX_GUESSES: usize = 8;
 /// The place of an element that no read shows, and the writer of one that nobody appended.
 pub(super) const NONE: u32 = u32::MAX;
 
@@ -112,13 +115,19 @@ impl Checker for Lists {
         }
         let Inference { mut graph, is_committed, .. } = inference;
         self.rules.orders.iter().for_each(|order| graph.add_order(*order, operations, &is_committed));
-        for cycle in cycles::find(&graph.0, self.rules) {
-            found.add_sized(&cycle.name(), cycle.0.len(), || self.explain(&cycle, operations));
+        let cycles = cycles::find(&graph.0, self.rules);
+        for cycle in &cycles {
+            found.add_sized(&cycle.name(), cycle.0.len(), || self.explain(cycle, operations));
         }
-        match self.keys.values().any(|key| !key.list.is_empty()) {
-            true => Verdict::Sound,
-            false => Verdict::Unproven("no completed read of it saw an append".to_owned()),
+        if self.keys.values().all(|key| key.list.is_empty()) {
+            return Verdict::Unproven("no completed read of it saw an append".to_owned());
         }
+        // Only snapshot isolation can forbid every order of the appends that no read shows, though the graph has no cycle.
+        let unordered = Vec::from_iter(self.keys.values().map(|key| &key.late).filter(|late| late.len() > 1));
+        if self.rules.shape != Shape::Nonadjacent || unordered.is_empty() || !cycles.is_empty() {
+            return Verdict::Sound;
+        }
+        self.order_unread(&unordered, graph, operations)
     }
 }
 
@@ -258,6 +267,27 @@ impl Lists {
                 Some(_) => {}
             }
         }
+    }
+
+    /// Seeks an order of each key's unread appends that makes no cycle. Two that are in one change places.
+    fn order_unread(&self, writers: &[&Vec<Id>], mut graph: Dependencies, operations: &Operations) -> Verdict {
+        let (mut places, certain) = (graph.likely_order(self.rules, operations), graph.0.edge_count());
+        for _ in 0..MAX_GUESSES {
+            let orders = writers.iter().map(|writers| writers.iter().copied().sorted_by_key(|id| places[*id as usize]));
+            let guessed: IndexSet<(Id, Id)> = orders.flat_map(Itertools::tuple_windows).collect();
+            guessed.iter().for_each(|(one, next)| graph.add(*one, *next, Edge::WriteWrite));
+            let cycles = cycles::find(&graph.0, self.rules);
+            if cycles.is_empty() {
+                return Verdict::Sound;
+            }
+            for cycle in cycles {
+                let mut pairs = cycle.0.iter().map(|(id, _)| *id).circular_tuple_windows::<(Id, Id)>();
+                let wrong = pairs.find(|pair| guessed.contains(pair));
+                wrong.into_iter().for_each(|(one, next)| places.swap(one as usize, next as usize));
+            }
+            graph.0.retain_edges(|_, edge| edge.index() < certain);
+        }
+        super::unknown_order("read every key at the end")
     }
 
     fn order_writes(&mut self, is_committed: &[bool], graph: &mut Dependencies) {

@@ -11,7 +11,7 @@ pub use cells::Cells;
 pub use lists::Lists;
 
 use crate::{
-    Level,
+    Level, Verdict,
     history::{Line, expected},
     value::Value,
 };
@@ -33,6 +33,11 @@ fn steps_of_line<'a>(line: &Line<'a>, write: &str) -> Result<impl Iterator<Item 
         _ => Err(expected(&format!(r#"["{write}", KEY, VALUE] or ["r", KEY, VALUE]"#), step)),
     };
     Ok(Line::list(line.value)?.map(step))
+}
+
+/// A cycle through a guessed order of writes may be the fault of the guess.
+fn unknown_order(advice: &str) -> Verdict {
+    Verdict::Unproven(format!("the order of its writes is unknown, and the likeliest does not explain it: {advice}"))
 }
 
 /// What a level forbids.
