@@ -118,13 +118,14 @@ fn any_language_can_write_a_history_and_each_anomaly_is_muted_alone() {
 }
 
 #[test]
-fn a_history_that_is_malformed_or_never_checked_is_no_pass() {
+fn a_history_that_is_malformed_or_proves_nothing_is_no_pass() {
     let sound = transactions(&[r#"[["append","x",1]]"#, r#"[["r","x",[1]]]"#]);
     let with = |line: &str| [&sound[..], &[line.to_owned()]].concat();
     for (lines, then, expected) in [
         (sound.clone(), "", "pass"),
         (with(r#""type":"check""#), "sleep 99", "pass"),
-        (sound.clone(), "sleep 99", "m neither asked for that nor exited with 0"),
+        (sound.clone(), "sleep 99", "pass"),
+        (sound[..3].to_vec(), "sleep 99", "no completed read of it saw an append"),
         (sound[1..].to_vec(), "", "it names no model"),
         (sound[..3].to_vec(), "", "no completed read of it saw an append"),
         (with(r#""type":"ok""#), "", "has not invoked"),

@@ -7,7 +7,8 @@ mod text;
 use lockstep_history::{Faults, Judgement, Level, Model, Reader, Settings};
 
 fn judge(text: impl AsRef<[u8]>, model: Model, level: Level) -> Judgement {
-    let mut reader = Reader::new(Settings { model: Some(model), level: Some(level), ..Settings::default() });
+    let (model, level, settles_within) = (Some(model), Some(level), Some(0.0));
+    let mut reader = Reader::new(Settings { model, level, settles_within, ..Settings::default() });
     reader.read(text.as_ref());
     reader.judge(Faults::Unknown).remove(0)
 }
