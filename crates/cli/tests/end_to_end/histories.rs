@@ -183,3 +183,64 @@ fn a_go_driver_asks_for_faults_runs_commands_and_records_a_history() {
         assert_eq!(["done", "failed", "unknown"].map(|outcome| &report["histories"][0][outcome]), [5, 1, 1]);
     }
 }
+
+/// A member that runs Python with the set `h`.
+fn with_set(name: &str, settings: &str, script: &str) -> String {
+    let script = format!(
+        "from lockstep_guest import *; import os, time; h = History(model='set', {settings})\n\
+        add = lambda n: h.perform('add', n, int); read = lambda *seen: h.perform('read', None, lambda: seen)\n{script}"
+    );
+    member(name, &["python3", "-c", &script]) + "env = { PYTHONPATH = '/run/lockstep' }\n"
+}
+
+#[test]
+fn what_any_member_has_recorded_by_the_verdict_is_checked() {
+    let judges = [
+        verdict_member("judge", &["sleep", "5"]),
+        with_set("judge", "", "time.sleep(1); read(1); h.check(); time.sleep(4)") + "verdict = true\n",
+    ];
+    for (faults, seen, expected) in [
+        ("[]", "1", "pass"),
+        ("[]", "", "the history has no lost-write"),
+        ("[{ at = '4s', kill = 'm' }]", "", "the history has no lost-write"),
+    ] {
+        let script = format!(
+            "add(1); read(1); h.check(); time.sleep(2); read({seen}); h.perform('add', 2, lambda: time.sleep(99))"
+        );
+        for judge in &judges {
+            let episode = format!("fault = {faults}\n{}{judge}", with_set("m", "", &script));
+            let [(_, one), (_, two)] = [&[], TWO_HOSTS].map(|hosts| run(&episode, hosts));
+            assert_eq!([cause(&one), cause(&two)], [expected; 2], "{episode}");
+            assert_eq!(one["digest"], two["digest"]);
+        }
+    }
+}
+
+#[test]
+fn a_recovery_is_judged_only_after_the_faults_that_a_driver_asks_for() {
+    let refused = "def refuse(): raise NotDone()\nfor n in range(2, 7):\n  time.sleep(1)\n  \
+        try: h.perform('add', n, refuse)\n  except NotDone: pass\n";
+    for (script, expected) in [
+        (format!("fault(freeze='db')\n{refused}h.check(); fault(thaw='db'); add(9); read(1, 9)"), "pass"),
+        (format!("fault(freeze='db')\n{refused}"), "still in force"),
+        (format!("fault(restart='db')\n{refused}"), "has no late-recovery"),
+        ("h.check(); fault(restart='db'); time.sleep(5)".to_owned(), "did not keep writing"),
+    ] {
+        let driver = with_set("driver", "recovers_within=2", &format!("add(1); read(1); time.sleep(1)\n{script}"));
+        let (_, report) =
+            run(&format!("guest_faults = true\n{driver}verdict = true\n{}", member("db", &["sleep", "99"])), &[]);
+        assert!(cause(&report).contains(expected), "{expected}: {report}");
+    }
+}
+
+#[test]
+fn a_command_that_starts_again_has_new_clients() {
+    let script = "from lockstep_guest import *; import os, time
+h = History(model='list-append', level='strong-session-serializable')
+def run(*steps): h.perform('txn', steps, lambda: steps)
+if os.path.exists('/began'): run(['r', 'x', []]); run(['r', 'x', [1]])
+else: open('/began', 'w').close(); os.sync(); run(['append', 'x', 1]); time.sleep(99)";
+    let driver = verdict_member("m", &["python3", "-c", script]) + "env = { PYTHONPATH = '/run/lockstep' }\n";
+    let (_, report) = run(&format!("fault = [{{ at = '2s', restart = 'm' }}]\n{driver}"), &[]);
+    assert_eq!((cause(&report), &report["histories"][0]["done"]), ("pass", &3.into()), "{report}");
+}

@@ -185,3 +185,42 @@ fn a_client_that_has_hung_since_before_the_fault_shows_no_late_recovery() {
     let found = cause(&reader.judge(Faults::Over { last_ns: Some(3_000_000_000), now_ns: 60_000_000_000 })[0]);
     assert!(found.contains("did not keep writing"), "{found}");
 }
+
+#[test]
+fn what_the_last_read_lacks_is_lost_only_once_it_has_had_time_to_arrive() {
+    // The write ends at 3 s, and the last read begins at 6 s.
+    for (model, level, operations, loss) in [
+        (Set, EventuallyConsistent, "add 1; add 2; read [1]; read [1]", "lost-write"),
+        (Queue, AtLeastOnce, "enqueue 1; enqueue 2; dequeue 1; drain []", "lost-message"),
+        (Log, AtLeastOnce, "send a>[0 a]; send b>[1 b]; poll 0>[[0 a]]; poll 1>[]", "lost-message"),
+    ] {
+        let over = |seconds: i64| Faults::Over { last_ns: Some(seconds * 1_000_000_000), now_ns: i64::MAX };
+        for (settles_within, faults, expected) in [
+            (None, Faults::Unknown, "read 30 s after"),
+            (Some(3.1), Faults::Unknown, "may only be late"),
+            (Some(3.0), Faults::Unknown, loss),
+            (Some(3.0), over(2), loss),
+            (Some(3.0), over(4), "may only be late"),
+            (Some(3.0), Faults::Ongoing, "may only be late"),
+            (Some(0.0), Faults::Ongoing, loss),
+        ] {
+            let (model, level) = (Some(model), Some(level));
+            let mut reader = Reader::new(Settings { model, level, settles_within, ..Settings::default() });
+            reader.read(serial(operations).as_bytes());
+            let found = cause(&reader.judge(faults)[0]);
+            assert!(found.contains(expected), "{operations} {settles_within:?} {faults:?}: {found}");
+        }
+    }
+}
+
+#[test]
+fn write_skew_does_not_hide_a_stale_read() {
+    let skew = |kind| {
+        let line = |(process, steps)| format!("{{:type :{kind} :process {process} :value {steps}}}\n");
+        [(1, "[[:r a []] [:append b 1]]"), (2, "[[:r b []] [:append a 1]]")].map(line).concat()
+    };
+    let text = [serial("txn [[:append x 1]]"), skew("invoke"), skew("ok"), serial("txn [[:r x []] [:r a [1]]]")];
+    let text = text.concat().replacen(":process 0", ":process 3", 2);
+    let found = judge(text, ListAppend, StrictSerializable).report.anomalies;
+    assert_eq!(found, ["G2-item", "G-single-realtime"].map(|name| (name.to_owned(), 1)));
+}

@@ -13,6 +13,8 @@ type State = [Vec<u32>; KEYS];
 enum Step {
     Append(usize, u32),
     Read(usize, Vec<u32>),
+    /// Of a register.
+    ReadLast(usize, Option<u32>),
 }
 
 #[derive(Clone, Debug)]
@@ -38,6 +40,9 @@ impl Transaction {
 
     /// Whether a step saw this state and its transaction's own appends.
     fn sees(&self, step: usize, state: &State) -> bool {
+        if let Step::ReadLast(key, seen) = self.steps[step] {
+            return self.outcome != "ok" || state[key].iter().copied().chain(self.appends(key, step)).last() == seen;
+        }
         let Step::Read(key, seen) = &self.steps[step] else { return true };
         self.outcome != "ok" || state[*key].iter().copied().chain(self.appends(*key, step)).eq(seen.iter().copied())
     }
@@ -138,6 +143,7 @@ fn text_of(all: &[Transaction], model: Model) -> String {
             Step::Read(key, seen) if model == Model::RwRegister => {
                 json!(["r", key, seen.last().filter(|_| kind == "ok")])
             }
+            Step::ReadLast(key, seen) => json!(["r", key, seen.filter(|_| kind == "ok")]),
             Step::Append(key, element) => json!(["append", key, element]),
             Step::Read(key, seen) => json!(["r", key, (kind == "ok").then_some(seen)]),
         };
@@ -190,4 +196,27 @@ fn rw_register_finds_no_anomaly_where_an_order_exists_and_most_of_the_others() {
     }
     assert!(2 * found > broken, "{found} of {broken}");
     println!("{found} of {broken}");
+}
+
+#[test]
+fn a_history_passes_only_if_an_order_exists_and_nearly_always_then() {
+    let (mut sound, mut doubted) = (0, 0);
+    for (seed, model) in (0..10_000).cartesian_product([Model::ListAppend, Model::RwRegister]) {
+        let mut all = draw(&mut StdRng::seed_from_u64(seed), seed % 2 == 0);
+        for step in all.iter_mut().flat_map(|it| &mut it.steps).filter(|_| model == Model::RwRegister) {
+            if let Step::Read(key, seen) = step {
+                *step = Step::ReadLast(*key, seen.last().copied());
+            }
+        }
+        let text = text_of(&all, model);
+        for level in model.levels().iter().filter(|level| **level != ReadUncommitted) {
+            let found = crate::cause(&judge(&text, model, *level));
+            let exists = has_order(*level, &all, &mut vec![], &mut vec![State::default()]);
+            assert!(exists || found != "pass", "{model} {level} {seed}\n{text}");
+            assert!(!exists || found == "pass" || found.contains("checks nothing"), "{found} {level} {seed}\n{text}");
+            (sound, doubted) = (sound + u32::from(exists), doubted + u32::from(exists && found.contains("likeliest")));
+        }
+    }
+    assert!(100 * doubted < sound, "{doubted} of {sound}");
+    println!("{doubted} of {sound}");
 }
