@@ -36,3 +36,10 @@ A server without `DeleteObjects` never got a leader. The library has a setting f
 
 The library renews five minutes early, holds all requests up while it retries, and then fails them. A fall-back on errors alone would not do, since 15 s of retries outlast the leader's lease of 4 s.
 So what it last gave is used for 230 s, and it is asked again in the background. This was tested against a stand-in for the library's provider, and not against a real service.
+
+## Other clouds
+
+`az://` uses the library's own client. On Azurite 3.37, two controllers passed a result of 25 MB, 30 episodes through a killed leader, a backup and a restore. CI has only a mock of its conditional write.
+With the emulator the library filters listings itself, so the real service's `startFrom`, on which the log relies, is untried. So are identities other than an account's key, which get no help with a failed refresh.
+
+GCS would take as few lines. It was left out, since no server for the XML API that the library speaks was at hand, and a farm is only as sound as its store's conditional write.

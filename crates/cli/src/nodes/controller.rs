@@ -42,7 +42,7 @@ pub struct Controller {
     #[arg(long, env = "LOCKSTEP_DATA", value_name = "DIR")]
     #[arg(required_unless_present_any = ["objects", "print_ca", "print_openapi"])]
     data: Option<PathBuf>,
-    /// Where the farm keeps its queue, files and results: s3://BUCKET/PREFIX, or a folder that every controller sees
+    /// Where the farm keeps its queue, files and results: s3://BUCKET/PREFIX, az://CONTAINER/PREFIX, or a folder that every controller sees
     #[arg(long, env = "LOCKSTEP_OBJECTS", value_name = "PLACE")]
     objects: Option<Place>,
     #[command(flatten)]

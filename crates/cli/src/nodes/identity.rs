@@ -45,6 +45,11 @@ pub fn notes_of_bucket(location: &str) -> Notes {
     notes(format!("s3://{}{at}", location.trim_end_matches('/')))
 }
 
+pub fn notes_of_container(location: &str) -> Notes {
+    let account = std::env::var("AZURE_STORAGE_ACCOUNT_NAME").unwrap_or_default();
+    notes(format!("az://{} of {account}", location.trim_end_matches('/')))
+}
+
 /// A service's user often has no home that it can write to, or has it on the farm's own disk. `/var/tmp` outlasts a reboot too.
 fn notes(place: String) -> Notes {
     let shared = format!("/var/tmp/lockstep-farms-{}", rustix::process::geteuid().as_raw()).into();

@@ -1,6 +1,6 @@
 //! An object store, as a command line names it.
 
-use super::identity::{notes_of_bucket, notes_of_folder};
+use super::identity::{notes_of_bucket, notes_of_container, notes_of_folder};
 use crate::exit::{Failure, Result};
 use lockstep_controller::{Notes, Objects, make_folder};
 use std::{
@@ -12,6 +12,8 @@ use std::{
 pub enum Place {
     Folder(PathBuf),
     Bucket(String),
+    /// In Azure Blob Storage.
+    Container(String),
 }
 
 impl FromStr for Place {
@@ -19,8 +21,9 @@ impl FromStr for Place {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let first = text.split('/').next().unwrap_or_default();
-        match text.strip_prefix("s3://") {
-            Some(bucket) if !bucket.is_empty() && !bucket.starts_with('/') => Ok(Self::Bucket(bucket.to_owned())),
+        match text.split_once("://").filter(|(_, rest)| !rest.is_empty() && !rest.starts_with('/')) {
+            Some(("s3", bucket)) => Ok(Self::Bucket(bucket.to_owned())),
+            Some(("az", container)) => Ok(Self::Container(container.to_owned())),
             _ if first.ends_with(':') || first.to_lowercase().starts_with("s3:") || text.starts_with("s3//") => {
                 Err("write s3://BUCKET/PREFIX or a folder; for a folder of this name, begin with ./")
             }
@@ -52,7 +55,9 @@ impl Place {
     pub fn overlaps(&self, other: &Self) -> Result<bool> {
         let [one, other] = match (self, other) {
             (Self::Folder(one), Self::Folder(other)) => [resolved(one)?, resolved(other)?],
-            (Self::Bucket(one), Self::Bucket(other)) => [one, other].map(PathBuf::from),
+            (Self::Bucket(one), Self::Bucket(other)) | (Self::Container(one), Self::Container(other)) => {
+                [one, other].map(PathBuf::from)
+            }
             _ => return Ok(false),
         };
         Ok(one.starts_with(&other) || other.starts_with(&one))
@@ -62,6 +67,7 @@ impl Place {
         match self {
             Self::Folder(folder) => notes_of_folder(folder),
             Self::Bucket(bucket) => Ok(notes_of_bucket(bucket)),
+            Self::Container(container) => Ok(notes_of_container(container)),
         }
     }
 
@@ -73,6 +79,7 @@ impl Place {
                 Objects::in_folder(folder, true)?
             }
             Self::Bucket(bucket) => Objects::in_s3(bucket)?,
+            Self::Container(container) => Objects::in_azure(container)?,
         })
     }
 

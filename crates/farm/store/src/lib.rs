@@ -16,6 +16,7 @@
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
 
 mod archive;
+mod azure;
 pub mod budget;
 mod copying;
 mod credentials;
@@ -147,6 +148,11 @@ impl Objects {
     pub fn in_s3(location: &str) -> Result<Self> {
         let (store, signer) = s3::open(location)?;
         Ok(Self { signer, ..Self::new(store, None) })
+    }
+
+    /// `container` or `container/prefix`, with the account and credentials from the usual `AZURE_*` variables.
+    pub fn in_azure(location: &str) -> Result<Self> {
+        Ok(Self::new(azure::open(object_store::azure::MicrosoftAzureBuilder::from_env(), location)?, None))
     }
 
     pub fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {

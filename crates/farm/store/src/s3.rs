@@ -20,11 +20,14 @@ const LEAST_BYTES_PER_S: usize = 8 << 10;
 pub fn open(location: &str) -> Result<(impl ObjectStore, Option<Arc<dyn Signer>>)> {
     let _ = lockstep_api::tls::provider().install_default();
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    let retry = RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() };
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry());
     let (can_sign, store) = (can_sign(&builder), build(builder)?);
     let signer = can_sign.then(|| Arc::new(PrefixStore::new(store.clone(), prefix)) as _);
     Ok((PrefixStore::new(store, prefix), signer))
+}
+
+pub fn retry() -> RetryConfig {
+    RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() }
 }
 
 fn build(builder: AmazonS3Builder) -> Result<AmazonS3> {
@@ -36,11 +39,13 @@ fn build(builder: AmazonS3Builder) -> Result<AmazonS3> {
 }
 
 /// The library's own message leaves the cause out.
-fn explain(error: &dyn std::error::Error) -> String {
+pub fn explain(error: &dyn std::error::Error) -> String {
     let cause = std::iter::successors(error.source(), |cause| (*cause).source()).last().map(ToString::to_string);
     match cause {
         Some(cause) if cause.contains("CA certificates") => {
-            format!("cannot use S3: {cause}\n help: install ca-certificates, or name a bundle in SSL_CERT_FILE")
+            format!(
+                "cannot use the object store: {cause}\n help: install ca-certificates, or name a bundle in SSL_CERT_FILE"
+            )
         }
         _ => error.to_string(),
     }
@@ -54,7 +59,7 @@ fn can_sign(builder: &AmazonS3Builder) -> bool {
 }
 
 #[derive(Debug)]
-struct Connector;
+pub struct Connector;
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
