@@ -501,6 +501,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [kernel-tables-escape-memory-cap](kernel-tables-escape-memory-cap.md) | A program that grew its kernel's tables failed the cluster | mended |
 | [kernels-rewrite-of-hosts-meets-a-disk-fault](kernels-rewrite-of-hosts-meets-a-disk-fault.md) | The kernel's own rewrite of `/etc/hosts` counted as meeting a fault | mended |
 | [kill-before-start-panics-kernel](kill-before-start-panics-kernel.md) | Killing a member before its `start` panicked its kernel at the end | mended |
+| [killed-build-takes-an-images-name](killed-build-takes-an-images-name.md) | A kill during a build took the name off the user's image | mended |
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | mended |
 | [killed-drivers-in-shell-functions-pass-under-wait](killed-drivers-in-shell-functions-pass-under-wait.md) | Killed drivers in shell functions pass under `wait` | mended |
 | [killed-fallocate-leaves-its-cgroup-over-the-limit](killed-fallocate-leaves-its-cgroup-over-the-limit.md) | A killed `fallocate` left its cgroup over the limit | mended |
@@ -774,6 +775,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [proxys-lasting-502-has-no-bound-on-attempts](proxys-lasting-502-has-no-bound-on-attempts.md) | A proxy's lasting 502 had no bound on attempts | mended |
 | [proxys-time-out-ends-forward](proxys-time-out-ends-forward.md) | A proxy's time-out ended `forward` | mended |
 | [psutil-raises-in-a-member](psutil-raises-in-a-member.md) | Some of psutil's functions raised in a member | mended |
+| [pull-of-a-built-image-is-pretended](pull-of-a-built-image-is-pretended.md) | `docker pull` of an image that the episode builds was pretended | mended |
 | [pytest-boots-use-up-a-teams-cap](pytest-boots-use-up-a-teams-cap.md) | pytest's boots used up a team's cap | mended |
 | [pytest-errs-with-a-farm-for-each-test](pytest-errs-with-a-farm-for-each-test.md) | pytest had an error with a farm for each test | mended |
 | [pytest-excuses-an-assertion-after-an-earlier-failure](pytest-excuses-an-assertion-after-an-earlier-failure.md) | A copy's report excused a later assertion, after any earlier failure | mended |
@@ -857,6 +859,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reboot-that-a-kill-cuts-short-passes](reboot-that-a-kill-cuts-short-passes.md) | A `reboot` that a `kill` cut short passed | mended |
 | [reboot-that-never-happened-passes](reboot-that-never-happened-passes.md) | A reboot that never happened passed | mended |
 | [rebooted-hosts-are-refused-for-ten-minutes](rebooted-hosts-are-refused-for-ten-minutes.md) | Hosts that rebooted together were refused for ten minutes | mended |
+| [rebuilt-program-passes-with-the-first-image](rebuilt-program-passes-with-the-first-image.md) | A suite that rebuilt its program passed with the first image | mended |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
@@ -1056,6 +1059,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [search-forgets-branches-of-lost-host](search-forgets-branches-of-lost-host.md) | A search forgot the branches of a lost host | mended |
 | [search-forgets-hung-boots](search-forgets-hung-boots.md) | A search exited 0 though boots were still spinning | mended |
 | [search-from-set-up-forgets-its-faults](search-from-set-up-forgets-its-faults.md) | A search that counted from set-up forgot its faults | mended |
+| [search-kills-the-registry](search-kills-the-registry.md) | A search of a Kubernetes episode killed the registry | mended |
 | [search-merges-go-test-failures](search-merges-go-test-failures.md) | A search took all failing Go tests for one failure | mended |
 | [search-misses-a-crash-loop-beside-a-verdict-service](search-misses-a-crash-loop-beside-a-verdict-service.md) | A search misses a crash loop beside a verdict service | mended |
 | [search-on-a-restored-store-forgets-its-latest-snapshot](search-on-a-restored-store-forgets-its-latest-snapshot.md) | After a cold restore, a search's reported failure was gone | mended |
@@ -1326,6 +1330,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [upload-that-cannot-be-unpacked-is-blamed-on-the-hosts](upload-that-cannot-be-unpacked-is-blamed-on-the-hosts.md) | An upload that could not be unpacked was blamed on the hosts | mended |
 | [upload-that-s3-cannot-read-counts-as-intact](upload-that-s3-cannot-read-counts-as-intact.md) | An upload that S3 could not read counted as intact | mended |
 | [urgent-pointer-shows-timestamp-bits](urgent-pointer-shows-timestamp-bits.md) | After 71 minutes, TCP's urgent pointer was not zero | mended |
+| [url-is-never-fetched-again](url-is-never-fetched-again.md) | A URL that was in use was never fetched again | mended |
 | [usual-compose-forms-fail-or-are-ignored](usual-compose-forms-fail-or-are-ignored.md) | Usual forms of Compose failed or were ignored | mended |
 | [usual-node-settings-are-refused](usual-node-settings-are-refused.md) | The usual set-up script of a node stopped at a setting | mended |
 | [vanished-caller-that-had-stopped-reading-keeps-its-hold](vanished-caller-that-had-stopped-reading-keeps-its-hold.md) | A caller that vanished after it had stopped reading kept its hold for ten minutes | mended |

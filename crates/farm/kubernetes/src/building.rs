@@ -3,33 +3,42 @@
 //! A command that succeeds may have built nothing, or another name. So each name is taken off its old image first.
 
 use crate::cache::{Cache, about};
-use ignore::gitignore::GitignoreBuilder;
 use lockstep_node_plan::Build;
 use lockstep_stand_ins::{
-    digest,
-    docker::{Builds, Built, Call, Recipe},
-    whole_name,
+    context::{Ignored, fingerprint},
+    docker::{Builds, Built, NOTE_FLAG, Note},
 };
 use std::{
-    collections::BTreeMap,
     env,
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::PermissionsExt,
+    os::unix::{fs::PermissionsExt, process::CommandExt},
     path::{Path, PathBuf},
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
 };
 
-/// It stands before the real `docker`, and notes each build that succeeds: its folder, its words, and its environment.
+/// It stands before the real `docker`. It takes a [`Note`] before each build, and lists those of the builds that succeed.
 const OBSERVER: &str = r#"#!/bin/sh
-PATH=$LOCKSTEP_BUILD_PATH docker "$@" || exit
-case " $1 $2 " in *" build "*) printf '%s\0' "$(pwd -P)" $# "$@" | { cat; env -0; printf '\0'; } > "${0%/*}/$$" && cat "${0%/*}/$$" >> "${0%/*}/calls" ;; esac
+case " $1 $2 " in *" build "*) ;; *) PATH=$LOCKSTEP_BUILD_PATH exec docker "$@" ;; esac
+"$LOCKSTEP_NOTE_PROGRAM" "$LOCKSTEP_NOTE_FLAG" "$@" > "${0%/*}/$$" || exit
+PATH=$LOCKSTEP_BUILD_PATH docker "$@" && echo $$ >> "${0%/*}/calls"
+"#;
+
+/// It moves an image from its name to the other, and waits for the end of its input. The old image then gets its name back, unless there is a new one.
+/// Its output is what Docker has complained of. In the place of its standard error it is given a lock, which it holds to its end.
+const KEEPER: &str = r#"trap '' HUP INT PIPE TERM
+exec 3<&2 2>&1 > /dev/null
+has() { docker image inspect --format '{{.Id}}' "$1" 2> /dev/null; }
+! has "$1" || { docker tag "$1" "$2" && docker rmi "$1"; }
+exec 2> /dev/null
+read -r _
+has "$2" && { has "$1" || docker tag "$2" "$1"; } && docker rmi "$2"
 "#;
 
 pub struct Outcome {
     /// What `docker save` has written for each image, in their order.
     pub archives: Vec<PathBuf>,
-    pub recipes: BTreeMap<String, Recipe>,
+    pub builds: Builds,
 }
 
 fn docker(arguments: &[&str]) -> io::Result<String> {
@@ -49,39 +58,37 @@ fn id_of(name: &str) -> io::Result<Option<String>> {
     })
 }
 
-/// An old image under another name, which keeps its layers for the build.
-struct SetAside {
-    name: String,
-    aside: String,
-}
+/// An old image under another name, which keeps its layers for the build. A process of its own sees to that, since this one may be killed.
+struct SetAside(Child);
 
 impl SetAside {
-    fn new(name: &str) -> io::Result<Option<Self>> {
-        if id_of(name)?.is_none() {
-            return Ok(None);
-        }
+    fn new(name: &str, lock: &File) -> io::Result<Self> {
         let aside = format!("lockstep.local/set-aside:{:.16}", blake3::hash(name.as_bytes()).to_hex());
-        docker(&["tag", name, &aside])?;
-        let this = Self { name: name.to_owned(), aside };
-        docker(&["rmi", name]).map(|_| Some(this))
+        let mut keeper = Command::new("/bin/sh");
+        keeper.args(["-c", KEEPER, "sh", name, &aside]).process_group(0);
+        let mut this = Self(keeper.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(lock.try_clone()?).spawn()?);
+        let complaint = io::read_to_string(this.0.stdout.take().expect("it is piped"))?;
+        match id_of(name)? {
+            None => Ok(this),
+            Some(_) => Err(io::Error::other(format!("cannot take `{name}` off its old image: {}", complaint.trim()))),
+        }
     }
 }
 
 impl Drop for SetAside {
-    /// The user keeps the old image if there is no new one. One that a container uses keeps its other name.
+    /// Waiting ends its input.
     fn drop(&mut self) {
-        if matches!(id_of(&self.name), Ok(Some(_))) || docker(&["tag", &self.aside, &self.name]).is_ok() {
-            let _ = docker(&["rmi", &self.aside]);
-        }
+        let _ = self.0.wait();
     }
 }
 
-pub fn run(build: &Build, cache: &Cache) -> io::Result<Outcome> {
+/// `program` is the members' own, which reads a build's files here as it does in the test.
+pub fn run(build: &Build, cache: &Cache, program: &Path) -> io::Result<Outcome> {
     // Docker has one name space for all projects.
     let lock = File::open(cache.file(b"the lock of builds", 0o644)?)?;
     lock.lock()?;
     let names = Vec::from_iter(build.images.iter().map(|name| with_tag(name)));
-    let _old = names.iter().map(|name| SetAside::new(name)).collect::<io::Result<Vec<_>>>()?;
+    let _old = names.iter().map(|name| SetAside::new(name, &lock)).collect::<io::Result<Vec<_>>>()?;
 
     let notes = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(&cache.folder)?;
     let observer = std::path::absolute(notes.path().join("docker"))?;
@@ -91,6 +98,7 @@ pub fn run(build: &Build, cache: &Cache) -> io::Result<Outcome> {
     let mut command = Command::new(&build.run[0]);
     command.args(&build.run[1..]).current_dir(&build.folder).stdin(Stdio::null()).stdout(io::stderr());
     command.env("PATH", env::join_paths(observed).map_err(io::Error::other)?).env("LOCKSTEP_BUILD_PATH", &path);
+    command.env("LOCKSTEP_NOTE_PROGRAM", program).env("LOCKSTEP_NOTE_FLAG", NOTE_FLAG);
     let line = build.run.join(" ");
     let status = command.env("PWD", &build.folder).status().map_err(about(format_args!("cannot run `{line}`")))?;
     if !status.success() {
@@ -106,9 +114,7 @@ pub fn run(build: &Build, cache: &Cache) -> io::Result<Outcome> {
             docker(&["save", "--output", &folder.join("image.tar").to_string_lossy(), name]).map(drop)
         })
     };
-    let calls = fs::read(notes.path().join("calls")).unwrap_or_default();
-    let recipes = recipes(&String::from_utf8_lossy(&calls));
-    Ok(Outcome { archives: names.iter().map(save).collect::<io::Result<_>>()?, recipes })
+    Ok(Outcome { archives: names.iter().map(save).collect::<io::Result<_>>()?, builds: noted(notes.path())? })
 }
 
 /// With no tag, Docker would take every image of the repository.
@@ -118,41 +124,26 @@ fn with_tag(name: &str) -> String {
 }
 
 /// The last build of each name, unless a later one could not be read.
-fn recipes(calls: &str) -> BTreeMap<String, Recipe> {
-    let (mut fields, mut recipes) = (calls.split('\0'), BTreeMap::new());
-    while let (Some(folder), Some(Ok(count))) = (fields.next(), fields.next().map(str::parse)) {
-        let words = Vec::from_iter(fields.by_ref().take(count).map(str::to_owned));
-        let env = BTreeMap::from_iter(fields.by_ref().map_while(|field| field.split_once('=')));
-        recipes.retain(|name, _| words.iter().all(|it| whole_name(it.rsplit('=').next().unwrap_or(it)) != *name));
-        if let Ok(Call::Build(call)) = Call::parse(&words)
-            && let Ok(recipe) = call.recipe(folder.as_ref(), |name| env.get(name).map(|value| (*value).to_owned()))
-        {
-            recipes.extend(call.tags.iter().map(|name| (whole_name(name), recipe.clone())));
-        }
+fn noted(folder: &Path) -> io::Result<Builds> {
+    let mut builds = Builds::new();
+    for name in fs::read_to_string(folder.join("calls")).unwrap_or_default().lines() {
+        let note: Note = serde_json::from_slice(&fs::read(folder.join(name))?)?;
+        builds.retain(|name, _| !note.mentioned.contains(name));
+        builds.extend(note.builds);
     }
-    recipes
+    Ok(builds)
 }
 
 /// `files` are those of the project that the test gets. Each build is told of those that Docker was given.
-pub fn with_sources(recipes: BTreeMap<String, Recipe>, files: &[PathBuf]) -> io::Result<Builds> {
-    let built = |recipe: Recipe| {
-        let rules = [recipe.file.with_added_extension("dockerignore"), recipe.context.join(".dockerignore")];
-        let rules = rules.iter().find_map(|path| fs::read_to_string(path).ok()).unwrap_or_default();
-        let mut ignored = GitignoreBuilder::new(&recipe.context);
-        for rule in rules.lines().map(str::trim).filter(|rule| !rule.is_empty() && !rule.starts_with('#')) {
-            // Unlike git's, each of Docker's patterns starts at the top.
-            let (sign, pattern) = rule.split_at(usize::from(rule.starts_with('!')));
-            let pattern = pattern.trim_start_matches("./").trim_matches('/');
-            ignored.add_line(None, &format!("{sign}/{pattern}")).map_err(io::Error::other)?;
-        }
-        let ignored = ignored.build().map_err(io::Error::other)?;
+pub fn with_sources(mut builds: Builds, files: &[PathBuf]) -> Builds {
+    for Built { recipe, sources, copied } in builds.values_mut() {
+        let ignored = Ignored::of(recipe);
         let is_given = |path: &&PathBuf| {
-            let is_in =
-                path.starts_with(&recipe.context) && !ignored.matched_path_or_any_parents(path, false).is_ignore();
-            (is_in || **path == recipe.file) && path.to_str().is_some() && !path.is_symlink() && path.is_file()
+            let is_in = path.strip_prefix(&recipe.context).is_ok_and(|below| !ignored.has(below));
+            (is_in || **path == recipe.file) && path.to_str().is_some()
         };
-        let sources = files.iter().filter(is_given).map(|path| Ok((path.clone(), digest(&fs::read(path)?))));
-        io::Result::Ok(Built { sources: sources.collect::<io::Result<_>>()?, recipe })
-    };
-    recipes.into_iter().map(|(name, recipe)| Ok((name, built(recipe)?))).collect()
+        let then = |path: &PathBuf| Some((path.clone(), copied.get(path).cloned().or_else(|| fingerprint(path))?));
+        sources.extend(files.iter().filter(is_given).filter_map(then));
+    }
+    builds
 }

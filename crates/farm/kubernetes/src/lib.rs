@@ -22,7 +22,9 @@ pub use node_image::{DEFAULT_VERSION, build as build_node_image};
 pub use supply::Supplier;
 
 use kind::{Layout, Role};
-use lockstep_episode::{Invalid, Kubernetes, KubernetesMembers, Member, Step, limits::MAX_MEMBERS, member_address};
+use lockstep_episode::{
+    Episode, Invalid, Kubernetes, KubernetesMembers, Member, Step, Sweep, limits::MAX_MEMBERS, member_address,
+};
 use lockstep_node_plan::{self as plan, API_PORT, Action, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
 use lockstep_stand_ins::whole_name;
 use lockstep_suite::{cache, staging};
@@ -103,6 +105,17 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
         .chain(balancer.map(|member| (member, Plan::Balancer(cluster.clone()))))
         .chain(late.map(|(member, plan)| (Member { start_ns: booted_ns, ..member }, plan)));
     Ok(KubernetesMembers { members: members.map(with_plan).collect(), outsiders })
+}
+
+/// A search of a file with no sweep would hit the registry, which is no part of the system under test. So it gets a sweep that does not.
+pub fn give_default_sweep(episode: &mut Episode) {
+    let is_outsider = |member: &Member| matches!(plan_of(member), Some(Plan::Registry(_) | Plan::Test(..)));
+    if episode.sweeps.is_empty() && episode.members.iter().any(is_outsider) {
+        let mut sweep = Sweep::new(episode);
+        sweep.members.retain(|index| !is_outsider(&episode.members[usize::from(*index)]));
+        sweep.keep_possible_actions(episode);
+        episode.sweeps.push(sweep);
+    }
 }
 
 fn with_plan((mut member, plan): (Member, Plan)) -> Member {

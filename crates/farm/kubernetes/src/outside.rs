@@ -21,7 +21,13 @@ pub fn describe(asked: &Kubernetes, layout: &Layout, machines: Vec<String>) -> R
     }
     let builds = asked.builds.iter().map(|build| {
         let (images, run, varying_args) = (build.images.clone(), build.run.clone(), build.varying_args.clone());
-        Ok(Build { images, run, folder: text_of(&build.folder)?, varying_args })
+        Ok(Build {
+            images,
+            run,
+            folder: text_of(&build.folder)?,
+            varying_args,
+            varying_files: build.varying_files.clone(),
+        })
     });
     let urls = asked.urls.iter().map(|url| plain_url(url)).collect::<Result<Vec<_>, _>>()?;
     let port = Url::port_or_known_default;

@@ -108,7 +108,7 @@ impl<'a> Supplier<'a> {
             for build in test.outside.builds {
                 if self.outcome(&build).is_none() {
                     (self.tell)(&format!("Building {} with `{}`", build.images.join(", "), build.run.join(" ")));
-                    self.built.push((build.clone(), building::run(&build, &self.copies)?));
+                    self.built.push((build.clone(), building::run(&build, &self.copies, &self.program()?)?));
                 }
                 let archives = self.outcome(&build).into_iter().flat_map(|outcome| &outcome.archives);
                 build.images.iter().zip(archives).try_for_each(|(name, folder)| images.take_from(name, folder))?;
@@ -123,16 +123,16 @@ impl<'a> Supplier<'a> {
 
     async fn give_outside(&self, test: &mut Member, outside: &Outside) -> io::Result<()> {
         for (nth, url) in outside.urls.iter().enumerate() {
-            give(test, &url_path(nth), fetching::fetch(url, &self.lasting, self.tell).await?);
+            give(test, &url_path(nth), fetching::fetch(url, &outside.urls, &self.lasting, self.tell).await?);
         }
         if let Some(folder) = test.working_dir.as_ref().map(Path::new).filter(|_| !outside.builds.is_empty()) {
-            let mut recipes = BTreeMap::new();
+            let mut builds = BTreeMap::new();
             for build in &outside.builds {
-                let ran = self.outcome(build).into_iter().flat_map(|outcome| outcome.recipes.clone());
-                recipes.extend(ran.filter(|(name, _)| build.images.iter().any(|it| whole_name(it) == *name)));
+                let ran = self.outcome(build).into_iter().flat_map(|outcome| outcome.builds.clone());
+                builds.extend(ran.filter(|(name, _)| build.images.iter().any(|it| whole_name(it) == *name)));
             }
             let files = staging::list(folder, true, (self.left_out)(folder))?;
-            let text = serde_json::to_vec(&building::with_sources(recipes, &files)?)?;
+            let text = serde_json::to_vec(&building::with_sources(builds, &files))?;
             give(test, BUILDS_PATH, self.copies.file(&text, 0o644)?);
         }
         Ok(())

@@ -89,6 +89,18 @@ fn faults_count_from_the_end_of_the_install_and_sweeps_draw_them_for_nodes() {
 }
 
 #[test]
+fn a_search_leaves_the_registry_alone_unless_its_sweep_names_it() {
+    for (sweep, members) in
+        [("", vec![0, 1, 2]), ("[[sweep]]\ncount = 1\nactions = ['kill']\nmembers = ['registry']", vec![3])]
+    {
+        let mut episode = load(&format!("[kubernetes]\nworkers = 2\n{TEST}{sweep}"));
+        give_default_sweep(&mut episode);
+        episode.validate().unwrap();
+        assert_eq!(Vec::from_iter(episode.sweeps.into_iter().map(|sweep| sweep.members)), [members]);
+    }
+}
+
+#[test]
 fn a_step_sees_only_its_inputs_unless_nobody_has_named_them() {
     let install = "[{ apply = 'crds' }, { helm = 'chart', set = { a = 1 } }, { run = ['x'], inputs = ['kind.yaml'] }, { apply = 'overlay' }]";
     let (episode, folder) = load_with(&format!("[kubernetes]\ninstall = {install}\n{TEST}"), "").unwrap();

@@ -33,6 +33,9 @@ pub struct Build {
     pub folder: String,
     /// The build arguments that may have other values in the test.
     pub varying_args: Vec<String>,
+    /// The files and folders that may have other contents in the test, from `folder`.
+    #[serde(default)]
+    pub varying_files: Vec<String>,
 }
 
 pub fn url_path(nth: usize) -> String {

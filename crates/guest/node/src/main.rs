@@ -17,6 +17,7 @@ mod test;
 
 use anyhow::{Context, Result};
 use lockstep_node_plan::{HIT_PODS, PLAN_VARIABLE, Plan, UPGRADE, evidence::FLAG};
+use lockstep_stand_ins::docker::{NOTE_FLAG, Note};
 use std::{
     env,
     path::{Path, PathBuf},
@@ -38,6 +39,13 @@ async fn run() -> Result<i32> {
         && let Some(name) = flag.strip_prefix(stand_ins::FLAG)
     {
         return stand_ins::run(name, words).await;
+    }
+    if let [_, flag, words @ ..] = &words[..]
+        && flag == NOTE_FLAG
+    {
+        let note = Note::take(words, &env::current_dir()?, |name| env::var(name).ok());
+        println!("{}", serde_json::to_string(&note)?);
+        return Ok(0);
     }
     if env::var_os("CNI_COMMAND").is_some() {
         return node::plugin::run();

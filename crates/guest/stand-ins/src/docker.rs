@@ -1,6 +1,6 @@
 //! The part of Docker's command line that is about images, and when a build in the test is the one that ran outside.
 
-use crate::{Refusal, digest, whole_name};
+use crate::{Refusal, context::Files, digest, whole_name};
 use clap::{Args, Parser};
 use lockstep_node_plan::Outside;
 use path_clean::PathClean;
@@ -108,8 +108,35 @@ pub struct Recipe {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Built {
     pub recipe: Recipe,
-    /// The digests of the project's files that it was given.
-    pub sources: BTreeMap<PathBuf, String>,
+    /// The files of its context that the test gets, whether or not the Dockerfile names them.
+    pub sources: Files,
+    /// What the Dockerfile took, as the build began. The test may lack those that git ignores.
+    #[serde(default)]
+    pub copied: Files,
+}
+
+/// With this first argument, the members' program prints the [`Note`] of the `docker` command that follows.
+pub const NOTE_FLAG: &str = "--note-build";
+
+/// A build that is about to run outside.
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    /// Every image that it may name, even if it cannot be read.
+    pub mentioned: Vec<String>,
+    pub builds: Builds,
+}
+
+impl Note {
+    pub fn take(words: &[String], folder: &Path, variable: impl Fn(&str) -> Option<String>) -> Self {
+        let mut builds = Builds::new();
+        if let Ok(Call::Build(call)) = Call::parse(words)
+            && let Ok(recipe) = call.recipe(folder, variable)
+        {
+            let built = Built { copied: crate::context::copied(&recipe), sources: Files::new(), recipe };
+            builds.extend(call.tags.iter().map(|name| (whole_name(name), built.clone())));
+        }
+        Self { mentioned: words.iter().map(|it| whole_name(it.rsplit('=').next().unwrap_or(it))).collect(), builds }
+    }
 }
 
 /// By their images' whole names.
@@ -131,11 +158,11 @@ impl BuildCall {
     }
 }
 
-/// Refuses unless `image` was built outside in this way, from files that have the digests that `digest_of` gives now.
+/// Refuses unless `image` was built outside in this way, from the files that it would copy `now`. `digest_of` reads others.
 pub fn check_build(
     outside: &Outside,
     builds: &Builds,
-    (image, asked): (&str, &Recipe),
+    (image, asked, now): (&str, &Recipe, &Files),
     digest_of: impl Fn(&Path) -> Option<String>,
 ) -> Result<(), Refusal> {
     let whole = whole_name(image);
@@ -144,12 +171,16 @@ pub fn check_build(
         return Err(Refusal::new(format!("the episode has no command that builds {image:?}"), help));
     };
     let same = format!("have `{}` build it as the suite does", build.run.join(" "));
-    let Some(Built { recipe, sources }) = builds.get(&whole) else {
+    let Some(Built { recipe, sources, copied }) = builds.get(&whole) else {
         let message = format!("no such `docker build` of {image:?} is known to have run outside");
         return Err(Refusal::new(message, format!("{same}, and not in a step that has `inputs`")));
     };
     let differs = |what: &str, help: &str| Err(Refusal::new(format!("{image:?} was built outside with {what}"), help));
     let mut args = recipe.args.keys().chain(asked.args.keys()).filter(|name| !build.varying_args.contains(name));
+    let edited = sources.iter().filter(|(path, then)| digest_of(path).as_ref() != Some(then));
+    let mut files = edited.chain(now.iter().filter(|(path, now)| copied.get(*path) != Some(now))).map(|(path, _)| path);
+    let varies =
+        |path: &Path| build.varying_files.iter().any(|it| path.starts_with(Path::new(&build.folder).join(it).clean()));
     if recipe.context != asked.context {
         differs(&format!("the context {}", recipe.context.display()), &same)
     } else if recipe.file != asked.file {
@@ -159,11 +190,25 @@ pub fn check_build(
     } else if let Some(name) = args.find(|name| recipe.args.get(*name) != asked.args.get(*name)) {
         let help = format!("{same}. If the tests do not depend on it, add varying_args = [{name:?}] to the build");
         differs(&format!("another --build-arg {name}"), &help)
-    } else if let Some((path, _)) = sources.iter().find(|(path, then)| digest_of(path).as_ref() != Some(then)) {
-        let help =
-            "give each variant an image of its own, or put the file in .dockerignore if the image does without it";
-        differs(&format!("another {}", path.display()), help)
+    } else if let Some(path) = files.find(|path| !varies(path)) {
+        let name = path.strip_prefix(&build.folder).unwrap_or(path);
+        let help = format!(
+            "{same}, and give each variant an image of its own. If the image does without the file, put it in .dockerignore. \
+             If the tests do not depend on the difference, add varying_files = [{name:?}] to the build"
+        );
+        let which = if sources.contains_key(path) || copied.contains_key(path) { "another" } else { "no" };
+        differs(&format!("{which} {}", path.display()), &help)
     } else {
         Ok(())
     }
+}
+
+/// One image stands for all the builds of its name in a test, so not even `varying_files` may differ between those.
+pub fn check_rebuild(image: &str, earlier: &Files, now: &Files) -> Result<(), Refusal> {
+    let Some(path) = earlier.keys().chain(now.keys()).find(|path| earlier.get(*path) != now.get(*path)) else {
+        return Ok(());
+    };
+    let message = format!("{} has changed since the test last built {image:?}", path.display());
+    let help = "give each variant an image of its own, or put the file in .dockerignore if the image does without it";
+    Err(Refusal::new(message, help))
 }

@@ -1,7 +1,8 @@
-//! What the `kind` and the `docker` of a Kubernetes test answer, and what they refuse. It does no I/O.
+//! What the `kind` and the `docker` of a Kubernetes test answer, and what they refuse. Only `context` does I/O.
 //!
 //! The cluster and the images exist before the test does. So a command succeeds only if what it would have made is there.
 
+pub mod context;
 pub mod docker;
 pub mod kind;
 #[cfg(test)]

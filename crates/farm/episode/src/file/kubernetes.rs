@@ -90,6 +90,9 @@ struct BuildTable {
     /// The names of build arguments, such as a date, that may have other values when the test runs `docker build`.
     #[serde(default)]
     varying_args: Vec<String>,
+    /// Files and folders, such as a program with a commit in it, that may have other contents then.
+    #[serde(default)]
+    varying_files: Vec<String>,
 }
 
 /// Exactly one of `apply`, `helm` and `run`.
@@ -156,6 +159,7 @@ pub struct ImageBuild {
     /// That of the file which has it.
     pub folder: PathBuf,
     pub varying_args: Vec<String>,
+    pub varying_files: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -263,6 +267,7 @@ impl Reading<'_> {
             run: self.words(&build.run).within(build)?,
             folder: self.folder(build)?,
             varying_args: build.varying_args.clone(),
+            varying_files: build.varying_files.clone(),
         })
     }
 

@@ -96,9 +96,8 @@ impl<'de> Deserialize<'de> for Word {
         match toml::Value::deserialize(deserializer)? {
             toml::Value::String(text) => Ok(Self(text)),
             toml::Value::Datetime(date) => Ok(Self(date.to_string())),
-            toml::Value::Array(_) | toml::Value::Table(_) => {
-                Err(de::Error::custom("expected one value; write text in quotes, or a number"))
-            }
+            toml::Value::Table(_) => Err(de::Error::custom("expected one value; put a key that has a dot in quotes")),
+            toml::Value::Array(_) => Err(de::Error::custom("expected one value; write text in quotes, or a number")),
             other => Ok(Self(other.to_string())),
         }
     }

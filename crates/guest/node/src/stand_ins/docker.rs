@@ -5,12 +5,13 @@ use super::{
     images::{self, Image},
     misleading,
 };
+use crate::programs;
 use anyhow::{Result, ensure};
 use lockstep_node_plan::BUILDS_PATH;
 use lockstep_stand_ins::{
-    digest,
-    docker::{BuildCall, Builds, Call, check_build},
-    find_image,
+    Refusal, context, digest,
+    docker::{BuildCall, Builds, Call, check_build, check_rebuild},
+    find_image, whole_name,
 };
 use serde_json::json;
 use std::{
@@ -19,8 +20,12 @@ use std::{
     io,
 };
 
+/// What the test's first build of each image has copied.
+const EARLIER: &str = "/lockstep/outside/built";
+
 pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
-    let is_vital = words.iter().take(2).any(|word| word == "build") && !asks_for_help(words);
+    let makes_an_image = |word: &String| ["bake", "build", "commit", "import", "load"].contains(&&**word);
+    let is_vital = words.iter().take(2).any(makes_an_image) && !asks_for_help(words);
     match Call::parse(words).map_err(|it| if is_vital { misleading(it) } else { it.into() })? {
         Call::Version => println!("Docker stand-in of Lockstep: it has the episode's images, and runs no containers"),
         Call::Build(call) => {
@@ -30,6 +35,10 @@ pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
             } else {
                 eprintln!("Lockstep has built {} outside, just before this run.", call.tags.join(" and "));
             }
+        }
+        Call::Pull { image, .. } if is_built(episode, &image) => {
+            let help = "give the image that you build another tag than the one that you pull";
+            return Err(Refusal::new(format!("the episode's {image:?} is the one that it builds"), help).into());
         }
         Call::Pull { image, .. } => println!("{}", find_image(&episode.outside.images, &image)?),
         Call::Images { image, .. } => {
@@ -58,11 +67,22 @@ pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// A suite that pulls it means its registry's, such as the last release.
+fn is_built(episode: &Episode, image: &str) -> bool {
+    episode.outside.builds.iter().flat_map(|build| &build.images).any(|it| whole_name(it) == whole_name(image))
+}
+
 fn check(episode: &Episode, call: &BuildCall) -> Result<()> {
     let builds: Builds = fs::read(BUILDS_PATH).map_or(Ok(Builds::new()), |text| serde_json::from_slice(&text))?;
     let recipe = call.recipe(&env::current_dir()?, |name| env::var(name).ok())?;
+    let now = context::copied(&recipe);
     for image in &call.tags {
-        check_build(&episode.outside, &builds, (image, &recipe), |path| fs::read(path).ok().map(|it| digest(&it)))?;
+        check_build(&episode.outside, &builds, (image, &recipe, &now), context::fingerprint)?;
+        let path = format!("{EARLIER}/{}", digest(whole_name(image).as_bytes()));
+        match fs::read(&path) {
+            Ok(earlier) => check_rebuild(image, &serde_json::from_slice(&earlier)?, &now)?,
+            Err(_) => programs::write(path, serde_json::to_vec(&now)?)?,
+        }
     }
     Ok(())
 }
