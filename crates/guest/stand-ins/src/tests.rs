@@ -80,17 +80,18 @@ fn build(line: &str, digest_now: Option<&str>) -> Result<(), Refusal> {
         Ok((call.tags[0].clone(), call.recipe(Path::new("/p"), |_| Some("1".into()))?))
     };
     let (_, recipe) = read("build -t app:dev --build-arg V=1 --build-arg COMMIT=abc .")?;
-    let built = Built { recipe, sources: [("/p/main.go".into(), "then".into())].into() };
+    let built = Built { recipe, sources: [("/p/main.go".into(), "then".into())].into(), copied: [].into() };
     let builds = Builds::from([("docker.io/library/app:dev".into(), built)]);
     let build = Build {
         images: words("app:dev ko:dev"),
         run: words("make"),
         folder: "/p".into(),
         varying_args: words("COMMIT"),
+        varying_files: Vec::new(),
     };
     let (image, recipe) = read(line)?;
     let outside = Outside { builds: vec![build], ..Outside::default() };
-    check_build(&outside, &builds, (&image, &recipe), |_| digest_now.map(str::to_owned))
+    check_build(&outside, &builds, (&image, &recipe, &[].into()), |_| digest_now.map(str::to_owned))
 }
 
 #[test]

@@ -55,11 +55,24 @@ fn an_image_that_a_build_has_not_just_made_is_never_used_and_stays_in_docker() {
 }
 
 #[test]
+fn an_old_image_gets_its_name_back_if_lockstep_is_killed_during_a_build() {
+    let scratch = with_project();
+    scratch.shell("DOCKER_STORE=store machine/docker build -t shop:dev project/app");
+    let build = "{ image = 'shop:dev', run = ['sh', '-c', 'umoci ls --layout store > meanwhile; kill -KILL $PPID'] }";
+    scratch.write("episode.toml", format!("kubernetes.build = [{build}]\ntest.command = ['true']"));
+    assert_eq!(scratch.command(&["run", "episode.toml"]).status().unwrap().code(), None);
+    assert!(scratch.read("meanwhile").starts_with("lockstep.local/set-aside"));
+    let names = || scratch.other_command("umoci", &["ls", "--layout", "store"]).output().unwrap().stdout;
+    eventually("the old name", || (names() == b"shop:dev\n").then_some(()));
+}
+
+#[test]
 fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
     let mut scratch = with_project();
     scratch.shell("DOCKER_STORE=store machine/docker build -t shop:dev project/app");
     scratch.write("project/app/greeting", "newer than Docker's image\n");
     scratch.write("project/env/lib/python3/site-packages/certifi/cacert.pem", "");
+    scratch.write("project/tool/.gitignore", "made\nstamp\n").shell("git init --quiet project");
     // The nodes' image cannot be built through the proxy.
     scratch.write("bare.toml", "[kubernetes]").lockstep(&["check", "bare.toml", "--images", "project/app"]).exits(0);
     let _web = serve_web(&mut scratch);
@@ -72,6 +85,8 @@ fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
         ("again", "used and deleted"),
         ("edit", "app/greeting"),
         ("argument", "--build-arg FLAVOUR"),
+        ("compiled", "tool/made"),
+        ("twice", "tool/stamp has changed"),
         ("archive", "another image than the episode's"),
     ] {
         let report = scratch.report(&format!("careless.{branch}"));
@@ -79,4 +94,20 @@ fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
         assert!(broken.any(|it| it["message"].as_str().unwrap().contains(cause)), "{branch}: {report}");
     }
     assert_eq!(scratch.read("requests").lines().skip(1).count(), 3, "each URL is fetched once");
+
+    // A copy gives way to a newer one after a day, or when the list changes, but outlasts its server.
+    let copies = "find .cache/lockstep/kubernetes/images/url-* -type f";
+    let age = format!("{copies} -name 'fetched-*' -exec touch --date '25 hours ago' {{}} +");
+    let other_list = "sed -i 's/tiny-1.0.0.tgz/&?again/' project/cluster.toml";
+    for (change, served, kept) in [
+        (&*age, "echo second >", "second"),
+        (other_list, "echo third >", "third"),
+        ("true", "echo fourth >", "third"),
+        (&*age, "rm", "third"),
+    ] {
+        scratch.shell(&format!("{change}; {served} web/index.yaml"));
+        let checked = scratch.lockstep(&["check", "project/e2e.toml", "--images", "project/app"]).exits(0);
+        assert_eq!(checked.stderr.contains("from an earlier run"), served == "rm");
+        scratch.shell(&format!("{copies} -exec cat {{}} + | grep -a {kept}"));
+    }
 }

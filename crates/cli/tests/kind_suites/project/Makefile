@@ -12,3 +12,9 @@ cluster:
 
 image:
 	docker build --build-arg PID=$$$$ --build-arg FLAVOUR=$(FLAVOUR) -t shop:dev app
+
+# Git ignores both files, as it would a compiled program.
+tool-image:
+	echo "$(FLAVOUR)" > tool/made
+	echo "$(STAMP)" > tool/stamp
+	docker build -t tool:dev tool

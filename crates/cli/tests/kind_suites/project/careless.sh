@@ -5,6 +5,8 @@ case $(cat /run/lockstep/branch) in
 *again) kubectl create configmap old && kind delete cluster && kind create cluster ;;
 *edit) echo edited > app/greeting && make image ;;
 *argument) make image FLAVOUR=other ;;
+*compiled) make tool-image FLAVOUR=other ;;
+*twice) make tool-image STAMP=old && make tool-image STAMP=new ;;
 *archive)
     mkdir old && docker save shop:dev | tar -xC old
     for blob in old/blobs/sha256/*; do echo >> "$blob"; done

@@ -21,6 +21,10 @@ for file in printed merged ~/.kube/config; do kubectl get node shop-control-plan
 
 echo new > app/notes.txt
 make image
+make tool-image
+touch tool/uncopied
+make tool-image
+refused 'the one that it builds' docker pull shop:dev
 docker save -o shop.tar shop:dev
 skopeo --insecure-policy copy --quiet docker-archive:shop.tar docker-archive:copy.tar:shop:dev
 gzip copy.tar

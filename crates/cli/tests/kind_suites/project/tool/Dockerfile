@@ -1,0 +1,3 @@
+FROM scratch
+COPY made /made
+COPY stamp /stamp
