@@ -31,7 +31,7 @@ A command that exits with 0 may have built another tag, or nothing, or have left
 - **Take the name off first.** Absent before and present after is proof, for any builder. Chosen. The old image keeps a second name meanwhile, so a failed build loses nothing.
 
 Matching only the tag inside would let a suite build `old` and `new` under one name, and test the same image twice. So a script on the build's `PATH` notes the real `docker build`, and the test's must equal it.
-Files that git ignores are not compared: a Go program that the Makefile compiles before `docker build` has other bytes inside, where there is no `.git` to stamp it with. That is a known gap.
+Files that git ignores were at first not compared: a Go program that the Makefile compiles before `docker build` has other bytes inside, where there is no `.git` to stamp it with. That was [a false pass](#what-a-tester-found).
 
 Suites write `kind create cluster || true`. So a refusal that changes what is tested is also a broken assertion, which no exit code can hide.
 
@@ -66,3 +66,36 @@ The pytest project first failed in `requests`: only environments on `PATH` got t
 | Ginkgo and Gomega from a module proxy | Debian 13's, in `vendor` |
 
 kustomize was conda-forge's. kind itself was only read.
+
+## What a tester found
+
+The tester was a model that wrote none of this. Times are from one run each, with a debug build on four cores of a busy machine.
+
+**Another operator, from the manual alone.** ClusterSecret is a public kopf operator with a CRD, RBAC, a chart and ten `unittest` cases, whose workflow runs kind.
+With an episode of 7 lines and no file edited, all ten passed, in 51 s with the boot. Docker's engine was a script, and the base image had Debian's Python 3.11 and the operator's pinned packages.
+
+| what stopped the reader | what changed |
+|---|---|
+| The page spoke only of a Makefile that calls kind, and here the workflow does | A section for such projects |
+| `set = { image.tag = ... }`, as Helm spells it, gave "write text in quotes" | The message and the manual say to quote the key |
+| The workflow's `kindest/node:v1.31.0` was not to be had from conda-forge here | The row links to the releases. The error already said how to list them, and the default was used |
+
+**The sample operator** has a webhook, a chart and a failover test. Its episode has 7 lines, and no file of it was edited. All ran as `nobody`, outside the checkout, with a `PATH` that had no Kubernetes program.
+
+| command | result |
+|---|---|
+| `lockstep run episode.toml --images build`, with an empty cache, and an eighth line that gives Helm the names `acme.test/team/*` | Passed in 129 s, with the nodes' image |
+| `lockstep up --hosts 3`, and there `lockstep run episode.toml failing.toml --images build`, with the chart's own names `registry:5000/*` | The first passed on `host0`. The second, which kills the workers at 20 s, failed on `host1` |
+| `lockstep replay out/failing` on that farm | Failed on `host0`, with the same digest and the same bytes of each member's output |
+
+**Mended.** [A rebuilt program](bugs/rebuilt-program-passes-with-the-first-image.md), [a pretended pull](bugs/pull-of-a-built-image-is-pretended.md), [a killed build](bugs/killed-build-takes-an-images-name.md),
+[URLs that never changed](bugs/url-is-never-fetched-again.md), and [a search that killed the registry](bugs/search-kills-the-registry.md).
+
+Comparing every new file of a context was the simplest cure for the first. But pytest writes `__pycache__` before any fixture runs, so that would refuse most Python projects.
+So the Dockerfile's `COPY`, `ADD` and mounts say which new files count, and all do if it has a variable or anything else that is unclear. A base image's `ONBUILD` is not seen.
+Requiring every ignored file to be in the test would refuse each `COPY . .` beside a `.venv`, so one that the test lacks is still not compared.
+
+**What held.** The stand-ins worked with `each`, a sweep of restarts and a search. After an edit of the image's source, both a kept `run` step and the test had the new image.
+A `retry` ran the old image before (3 of 3 failed) and the new one after (0 of 3).
+
+**Left as it is.** `check --images` runs the builds, and the preset `KUBECONFIG` works after a `delete`. The manual says both.
