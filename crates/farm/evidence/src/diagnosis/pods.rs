@@ -16,8 +16,10 @@ pub fn findings<'a>(cluster: &'a Cluster, events: &Events) -> Vec<Finding<'a>> {
         return by_container.into_values().sorted().filter_map(|starts| from_disk(&starts)).collect();
     };
     let mut findings = Vec::new();
-    // The containers of a pod that is being deleted are meant to end.
-    for pod in pods.iter().filter(|pod| pod["metadata"]["deletionTimestamp"].is_null()) {
+    // The containers of a pod that is being deleted are meant to end, and so are the sidecars of one that is done.
+    let is_over =
+        |pod: &Value| !pod["metadata"]["deletionTimestamp"].is_null() || pod["status"]["phase"] == "Succeeded";
+    for pod in pods.iter().filter(|pod| !is_over(pod)) {
         let (metadata, status) = (&pod["metadata"], &pod["status"]);
         let containers = ["initContainerStatuses", "containerStatuses"].map(|key| items(&status[key])).concat();
         let of_container = |container: &Value| {
@@ -69,7 +71,10 @@ fn from_status<'a>(pod: &Value, status: &Value, starts: &[&'a ContainerLog], eve
     let has_ended = state["terminated"].is_object();
     let end = if has_ended { &state["terminated"] } else { &status["lastState"]["terminated"] };
     let (code, reason) = (end["exitCode"].as_i64().unwrap_or(0), text(&end["reason"]));
-    if waiting == "CrashLoopBackOff" || has_crashed(code, reason) {
+    // A server that exits with 0 is started again and again too, and mostly waits for that as `terminated`.
+    let is_server =
+        pod["spec"]["restartPolicy"] == "Always" && items(&pod["status"]["containerStatuses"]).contains(status);
+    if waiting == "CrashLoopBackOff" || has_crashed(code, reason) || is_server && has_ended && code == 0 {
         // Its next start may have begun, and have nothing to say yet.
         let crashed = restarts.saturating_sub(state["running"].is_object().into());
         let log = starts.iter().rfind(|log| log.restarts <= crashed).or(starts.first()).copied();

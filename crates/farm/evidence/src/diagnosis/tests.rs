@@ -244,3 +244,18 @@ proptest! {
         prop_assert_eq!(together.into_iter().sorted().collect_vec(), alone.sorted().collect_vec());
     }
 }
+
+#[test]
+fn an_exit_is_amiss_by_what_the_container_is_for() {
+    let with = |policy: &str, phase: &str, first: Value| {
+        let mut pod = pod("a", json!({ "state": ended(0, "Completed"), "restartCount": 2 }));
+        (pod["spec"]["restartPolicy"], pod["status"]["phase"]) = (policy.into(), phase.into());
+        pod["status"]["initContainerStatuses"] = json!([{ "name": "first", "state": first }]);
+        shown(&with_pods([pod]))
+    };
+    let looping = ["crash: pod prod/a (app) is crashing (2 restarts): it exited with 0"];
+    assert_eq!(with("Always", "Running", ended(0, "Completed")), looping);
+    assert_eq!(with("OnFailure", "Running", ended(0, "Completed")), [""; 0]);
+    // The kubelet stops a job's sidecar.
+    assert_eq!(with("OnFailure", "Succeeded", ended(137, "Error")), [""; 0]);
+}
