@@ -65,3 +65,29 @@ With it, seven failing branches named no gap but the two that a planted pod look
 
 It needed no new route. A replay may go its own way from any time, as a search's runs do, and its episode may differ from there. So the command replays an episode with no verdict member, no limit and no later fault.
 On four crowded cores the first question about 70 s took 31 s, the next 2.9 s, and one about 86 s then 6.8 s.
+
+## What a tester found
+
+The tester was a model that wrote none of this.
+
+- [A failure could be lost, run again and pass](bugs/failure-lost-while-its-evidence-is-collected.md), with a drain's deadline, SIGTERM or a dead agent.
+  Reporting the part as `Uploading` would have kept the drain away with no new field. But the leader takes such a part to have no guests, so a cancel would not have reached it, and a dead host would still have hidden the failure.
+- [Evidence could fill the disk that its verdict needed](bugs/evidence-fills-the-disk-that-its-verdict-needs.md).
+- [One clue was wrong, and one was missing](bugs/clue-goes-by-the-exit-code-alone.md).
+
+These held:
+
+| tried | seen |
+|---|---|
+| a sweep of 40 failing branches, with and without `on_failure` | the same 40 digests, evidence from all three members in each, and 40 replays |
+| `each = true` with a pass, a skip and a failure | evidence for the failure alone, with the test's folder and toolchain |
+| a command that spins, past `real_limit` | stopped after 45 s with a notice, and the verdict stood |
+| a command that leaves links, a pipe, names with a newline or no UTF-8, 210 nested folders or a daemon | only plain files arrived, all within the folder |
+| a crash, a broken assertion and a spoilt line in the fork; 300 processes; a command past its member's memory | the verdict stood, and the commands ran on |
+| markup, escapes and NUL in a pod's or a command's lines | escaped in the summary, and the JUnit file parsed |
+| a log of 33 MB that the kubelet rotated | its last 11 MB, under the line that says that its start is left out |
+| an `APIService` that is down | the other kinds were still listed |
+| a Secret that a pod takes by `envFrom` | its value is in no file of the evidence |
+| a suite that deletes its namespace and then fails | no clue and no log, as the manual says. `lockstep kubectl --at` gave the log |
+
+If a suite fails and has printed nothing, its cause is Lockstep's own line `event: {"antithesis_setup": ...}`. That is noise, and no wrong verdict.

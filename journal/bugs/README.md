@@ -122,6 +122,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | mended |
 | [closed-terminal-kills-leaders-children](closed-terminal-kills-leaders-children.md) | Closing a terminal killed a living leader's children | mended |
 | [closing-connections-stalls-a-cluster-with-many-folders](closing-connections-stalls-a-cluster-with-many-folders.md) | Closing forwarded connections stalls a cluster with many folders | mended |
+| [clue-goes-by-the-exit-code-alone](clue-goes-by-the-exit-code-alone.md) | A finished job was named as a crash, and a server that kept exiting with 0 was not | mended |
 | [cluster-of-start-until-cannot-move](cluster-of-start-until-cannot-move.md) | A cluster of `start --until` could not move before that time | mended |
 | [cluster-that-moves-back-loses-its-files](cluster-that-moves-back-loses-its-files.md) | A cluster that moved back lost its files | mended |
 | [cluster-with-millions-of-warps-cannot-move](cluster-with-millions-of-warps-cannot-move.md) | A cluster with millions of warps could not move | mended |
@@ -273,6 +274,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
 | [even-clock-stops-fips-programs](even-clock-stops-fips-programs.md) | Go in FIPS mode panicked, since the clock's steps never varied | mended |
 | [every-failed-command-of-a-python-driver-is-one-cause](every-failed-command-of-a-python-driver-is-one-cause.md) | Every failed command of a Python driver was one cause | mended |
+| [evidence-fills-the-disk-that-its-verdict-needs](evidence-fills-the-disk-that-its-verdict-needs.md) | Evidence filled the disk that its verdict needed | mended |
 | [exec-at-an-episodes-end-passes-on-a-cleaned-member](exec-at-an-episodes-end-passes-on-a-cleaned-member.md) | `exec` at an episode's end passed on a cleaned member | mended |
 | [exec-cuts-a-childs-large-output-for-a-slow-caller](exec-cuts-a-childs-large-output-for-a-slow-caller.md) | `exec` cut a child's late output with no word | mended |
 | [exec-drops-output-after-a-childs-silence](exec-drops-output-after-a-childs-silence.md) | `exec` exits with 0 and drops what a child writes after a silence | mended |
@@ -310,6 +312,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-test-command-is-two-findings](failed-test-command-is-two-findings.md) | A failed test command was two findings | mended |
 | [failing-reads-spare-a-shared-volume-and-pass](failing-reads-spare-a-shared-volume-and-pass.md) | Failing reads spare a shared volume, and the run passes | mended |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failure during a shutdown passed | mended |
+| [failure-lost-while-its-evidence-is-collected](failure-lost-while-its-evidence-is-collected.md) | A failure that was lost while its evidence was collected ran again, and passed | mended |
 | [failure-of-a-go-test-is-lost-behind-its-subtest](failure-of-a-go-test-is-lost-behind-its-subtest.md) | A Go test's own failure was lost behind its subtest's | mended |
 | [fallback-sdk-assertion-passes](fallback-sdk-assertion-passes.md) | A false assertion in the fallback SDK's file passed | mended |
 | [false-assertion-by-another-name-still-passes](false-assertion-by-another-name-still-passes.md) | Three more ways to `sdk.jsonl` were not heard | mended |

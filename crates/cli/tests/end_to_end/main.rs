@@ -24,6 +24,7 @@ mod dates;
 mod disk;
 mod elastic_farms;
 mod evidence;
+mod evidence_and_faults;
 mod exact_pauses;
 mod examples;
 mod exec_output;

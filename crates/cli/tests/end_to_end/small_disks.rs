@@ -281,3 +281,33 @@ fn looks_at_forks_leave_the_disk_to_running_clusters() {
     fs::remove_file(format!("{disk}/filler")).unwrap();
     assert!(whole.len() >= 3 << 20 && nodes.lockstep(&["logs", &copy, "m"]).ok() == whole);
 }
+
+#[test]
+fn evidence_leaves_room_for_the_verdict() {
+    let scratch = Scratch::new();
+    let dump = "mkdir /dev/shm/evidence; cd /dev/shm/evidence; echo kept > a; head -c 70M /dev/urandom > b";
+    // It prints only in the fork.
+    let noisy = "[[member]]\nname = 'noisy'\ncommand = ['sh', '-c', 'sleep 1; head -c 200M /dev/zero']\n";
+    let on_failure = format!("on_failure = ['sh', '-c', 'sleep 30; {dump}']\n");
+    scratch.write("e.toml", shell("echo ending; exit 1") + &on_failure + noisy);
+    let commands = "TMPDIR=$PWD/small lockstep run e.toml -o small/out || cp -r small/out out";
+    let said = on_a_disk(&scratch, "128M", commands).exits(0).stdout;
+    assert!(said.contains("m exited with 1") && said.contains("evidence was not collected in full"), "{said}");
+    assert_eq!([scratch.stdout("e", "m"), scratch.read("out/e/evidence/m/a")], ["ending\n", "kept\n"]);
+}
+
+#[test]
+fn evidence_that_the_store_has_no_room_for_is_left_out() {
+    let nodes = Nodes::new(1);
+    let controller = "mkdir small && mount -t tmpfs -o size=48m none small && \
+                      exec \"$0\" controller --listen $1 --data data --objects small/objects";
+    let words = ["-rm", "sh", "-c", controller, BINARY, &nodes.controller_address(0)];
+    let _controller = spawn(nodes.other_command("unshare", &words));
+    nodes.leader(&[0]);
+    let _agent = nodes.agent("a", 1);
+    let dump = "mkdir /dev/shm/evidence; head -c 60M /dev/urandom > /dev/shm/evidence/dump";
+    nodes.submit("batch", &(shell("echo ending; exit 1") + &format!("on_failure = ['sh', '-c', '{dump}']")), &[]);
+    let report = &nodes.collect("batch", 1)[0];
+    assert!(report["attempts"] == 1 && report["notices"].to_string().contains("had no room for it"), "{report}");
+    assert_eq!(nodes.stdout("batch", "m"), "ending\n");
+}

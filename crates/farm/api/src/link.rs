@@ -203,6 +203,8 @@ pub struct PartLoad {
     pub skipped_ns: u64,
     /// It should have been stopped by force by now, for a cancel or its limit of real time.
     pub is_overdue: bool,
+    /// It has failed or timed out, and its record waits for the evidence.
+    pub has_failed: bool,
 }
 
 /// The state of one host's part of a cluster.

@@ -20,6 +20,11 @@ fn room(beside: &File) -> io::Result<(&'static str, u64, u64)> {
     })
 }
 
+/// How much more a folder may hold without taking the room of running clusters.
+pub fn spare_bytes(folder: &Path) -> io::Result<u64> {
+    room(&File::open(folder)?).map(|(_, free_bytes, reserve_bytes)| free_bytes.saturating_sub(reserve_bytes))
+}
+
 /// Refuses to add this much to a file or a folder if that would take the room of running clusters.
 pub fn check_spare(beside: &File, bytes: u64) -> io::Result<()> {
     let (what, free_bytes, reserve_bytes) = room(beside)?;

@@ -108,7 +108,11 @@ impl Leader {
         let is_live = |cluster: &Cluster| cluster.loss.is_none() && cluster.parts.iter().all(Part::has_guests);
         for id in Vec::from_iter(farm.clusters.on(name).filter(|(_, cluster)| is_live(cluster)).map(|(id, _)| id)) {
             let Some(cluster) = farm.clusters.get(&id) else { continue };
-            if cluster.is_trunk() {
+            if cluster.has_failed() {
+                // That ends only the collection of its evidence.
+                farm.abort_parts(id);
+                continue;
+            } else if cluster.is_trunk() {
                 self.discard(farm, id, Vec::new());
                 continue;
             }

@@ -49,6 +49,11 @@ impl Console {
         }
     }
 
+    /// Has it keep next to nothing of the output and the trace.
+    pub fn forgo_output(&mut self) {
+        (self.output, self.trace) = (Cap::new(0), Cap::new(0));
+    }
+
     /// Whether it can have begun as `new`.
     pub fn may_follow(&self, new: &Self) -> bool {
         self.spools.iter().map(Spool::name).eq(new.spools.iter().map(Spool::name))

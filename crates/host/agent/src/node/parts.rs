@@ -18,11 +18,12 @@ use lockstep_api::{
     link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, PrefixKey, Programs, Source, Warp};
+use lockstep_record::Notice;
 use std::{
     collections::HashMap,
     io,
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 use tokio_util::{bytes::Bytes, sync::DropGuard};
@@ -383,7 +384,7 @@ impl Node {
         mut states: tokio::sync::watch::Receiver<crate::State>,
         lineage: Arc<ForkLineage>,
     ) {
-        let mut overdue = None;
+        let (mut overdue, mut has_told_of_failure) = (None, false);
         let mut record = loop {
             let now = match &*states.borrow_and_update() {
                 crate::State::Running => PartState::Running,
@@ -396,6 +397,12 @@ impl Node {
                     self.report_load();
                 }
                 self.state.lock().report(id, now);
+            }
+            // If this host is lost now, no later attempt may pass for the episode's verdict.
+            let has_failed = || self.part(id).is_ok_and(|(part, _)| part.gauges().has_failed.load(Relaxed));
+            if !has_told_of_failure && has_failed() {
+                has_told_of_failure = true;
+                self.report_load();
             }
             let Ok(changed) = tokio::time::timeout(DEADLINE_CHECK_GAP, states.changed()).await else {
                 overdue = overdue.or_else(|| self.part(id).ok()?.0.stop_if_overdue());
@@ -451,19 +458,25 @@ impl Node {
         // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
         let keep_warps = lineage.keeping.has_warps() && (lineage.part == 0 || has_failed);
         for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {
-            let Err(error) = self.hand_in(id, lineage.part, kind).await else { continue };
+            let mut handed_in = self.hand_in(id, lineage.part, kind).await;
+            let lacks_room = |error: &Error| matches!(error.kind, ErrorKind::DiskFull | ErrorKind::StoreFull);
+            if kind == Upload::Output && handed_in.as_ref().is_err_and(lacks_room) && self.drop_evidence(id).await {
+                let text = "the evidence of the failure is lacking: the farm had no room for it".to_owned();
+                let notice = Notice { at_ns: record.clock_ns, text };
+                record.members.iter_mut().take(1).for_each(|member| member.notices.push(notice.clone()));
+                handed_in = self.hand_in(id, lineage.part, kind).await;
+            }
+            let Err(error) = handed_in else { continue };
             let lost = format!("host {} could not hand in the {}: {error}", self.agent.name, kind.as_str());
             tracing::warn!(cluster = %id, "{lost}");
             // The leader may have a reason of its own for the report.
             if let Some(member) = record.members.first_mut().filter(|_| lineage.steered) {
-                member.notices.push(lockstep_record::Notice { at_ns: record.clock_ns, text: lost.clone() });
+                member.notices.push(Notice { at_ns: record.clock_ns, text: lost.clone() });
             }
             match &mut record.reason {
                 Some(reason) if has_failed => *reason += &format!("; {lost}"),
                 _ if error.kind == ErrorKind::DiskFull && !self.disk.has_objects() => record.end(Cause::DiskFull, lost),
-                _ if matches!(error.kind, ErrorKind::DiskFull | ErrorKind::StoreFull) && self.disk.has_objects() => {
-                    record.end(self.blame_full_disk(id).await, lost)
-                }
+                _ if lacks_room(&error) && self.disk.has_objects() => record.end(self.blame_full_disk(id).await, lost),
                 _ => record.end(Cause::HostFault, lost),
             }
         }
@@ -477,6 +490,12 @@ impl Node {
             self.report_trouble();
         }
         self.state.lock().report(id, PartState::Ended(record, None));
+    }
+
+    /// Says whether the part had any.
+    async fn drop_evidence(&self, id: ClusterId) -> bool {
+        let Ok(stay) = self.stay(id) else { return false };
+        tokio::fs::remove_dir_all(stay.folder.join(lockstep_evidence::FOLDER)).await.is_ok()
     }
 
     async fn blame_full_disk(&self, id: ClusterId) -> Cause {

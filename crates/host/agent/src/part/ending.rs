@@ -5,7 +5,7 @@ use super::{
     books::Farewell,
     callers::Release,
     deadline::Deadline,
-    evidence::Inquiry,
+    evidence::{Inquiry, needs_evidence},
     fork::Fork,
     handle::{ChannelAct, PartEndpoint, Request},
 };
@@ -82,7 +82,9 @@ impl PartRunner {
         let (farewells, releases) = (books.channels.take_farewells(), callers.take_releases());
         let parting = Some((self.into_peering(), farewells, releases));
         let parting = parting.filter(|_| ending.outcome != Outcome::ClusterFailed);
-        if let Some(inquiry) = inquiry {
+        if let Some(inquiry) = inquiry.filter(|_| needs_evidence(ending.outcome)) {
+            endpoint.mailbox.gauges.has_failed.store(true, Ordering::Relaxed);
+            endpoint.state.send_modify(|_| {});
             inquiry.carry_out(&mut record, |record| {
                 endpoint.mailbox.deadline.is_cancelled() || !answer_with(Some(record), endpoint)
             });

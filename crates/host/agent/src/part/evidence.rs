@@ -8,7 +8,7 @@ use super::{
     fork::{Fork, NewCopy},
     handle::PartEndpoint,
 };
-use crate::{ChannelEvent, ChannelOutput, ChannelTarget, MemberState, capture::Results};
+use crate::{ChannelEvent, ChannelOutput, ChannelTarget, MemberState, capture::Results, room};
 use lockstep_episode::units::{format_duration, format_size};
 use lockstep_evidence::{FOLDER, GUEST_FOLDER};
 use lockstep_record::{Notice, Outcome, Record, output::Stream};
@@ -31,6 +31,8 @@ const CHECK_GAP: Duration = Duration::from_millis(20);
 /// Of what commands print, which waits in memory. Those that run together share it, as if they were at least 16.
 const PRINTED_BYTES: usize = 64 << 20;
 const ALL_BYTES: usize = 256 << 20;
+/// The store and the caller may keep their copies of the evidence on the same disk, and the verdict needs room there too.
+const SHARE_OF_DISK: usize = 4;
 
 pub(super) struct Inquiry {
     /// With the folder that it runs in.
@@ -41,7 +43,7 @@ pub(super) struct Inquiry {
     folder: PathBuf,
 }
 
-fn needs_evidence(outcome: Outcome) -> bool {
+pub(super) fn needs_evidence(outcome: Outcome) -> bool {
     matches!(outcome, Outcome::Fail | Outcome::Timeout)
 }
 
@@ -74,12 +76,11 @@ impl Inquiry {
     /// Collects the evidence, and tells of it in the record. `is_unwanted` is asked often meanwhile.
     pub fn carry_out(self, record: &mut Record, mut is_unwanted: impl FnMut(&Record) -> bool) {
         let Self { copy, slots, folder } = self;
-        if !record.outcome.is_some_and(needs_evidence) {
-            return;
-        }
         let mut notices = Vec::new();
         let done = copy.and_then(|(NewCopy { part, endpoint, runner, .. }, _scratch)| {
-            let (files, (tell, told)) = (Results::of_at_most(folder.join(FOLDER), ALL_BYTES), mpsc::channel());
+            let spare_bytes = room::spare_bytes(&folder).map_err(|error| error.to_string())?;
+            let most_bytes = ALL_BYTES.min(spare_bytes as usize / SHARE_OF_DISK);
+            let (files, (tell, told)) = (Results::of_at_most(folder.join(FOLDER), most_bytes), mpsc::channel());
             let (collector, slots, began) =
                 (Collector { runner, endpoint, files, tell }, slots.clone(), Instant::now());
             let worker = thread::Builder::new().name("evidence".to_owned()).spawn(move || collector.run(&slots));
@@ -126,6 +127,8 @@ struct Call {
 impl Collector {
     fn run(mut self, slots: &[usize]) -> Flow {
         self.runner.books.channels.are_unwatched = true;
+        // Nobody reads it, and it could fill the disk under other clusters.
+        self.runner.books.output.members.iter_mut().for_each(|member| member.console.forgo_output());
         self.runner.begin()?;
         // A member that comes back changes what the others see, so those go first.
         let is_up = |slot: &usize| self.runner.books.world.members[*slot].state() == MemberState::Running;

@@ -49,6 +49,8 @@ pub struct Gauges {
     /// Its guests', and what the agent itself keeps for it.
     pub memory_bytes: AtomicU64,
     pub processes: AtomicU64,
+    /// It has failed or timed out, and has gone on to collect the evidence. Its state's watchers are woken for this.
+    pub has_failed: AtomicBool,
     /// How long the thread has slept in all, and since when if it is asleep now.
     sleep: parking_lot::Mutex<(Duration, Option<Instant>)>,
 }

@@ -75,7 +75,7 @@ impl Farm {
         }
     }
 
-    pub(super) fn abort_parts(&self, id: ClusterId) {
+    pub(in crate::farm) fn abort_parts(&self, id: ClusterId) {
         let parts = self.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
         parts.filter(|part| part.has_guests()).for_each(|part| self.tell(&part.host, ToAgent::Abort(id)));
     }

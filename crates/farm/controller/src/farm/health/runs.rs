@@ -123,9 +123,15 @@ fn loss_with_outcome(cluster: &Cluster, why: &str, lacks: Vec<String>) -> Loss {
 }
 
 impl Cluster {
+    /// No pass makes up for a failure whose results were lost.
+    ///
     /// A run may look for a missing file only once it has failed, as for a debugger. So a failure that was given up with
     /// its host is explained only by a run that needs one of the same files, and any other is no pass.
     pub(in crate::farm) fn weigh_lost_failures(&self, losses: &[Loss], record: &mut Record) {
+        if losses.iter().any(|loss| loss.had_failed) && record.outcome.is_some_and(Outcome::is_clean) {
+            let why = "an earlier attempt failed or timed out, and its results were lost; this one passed";
+            return record.end(Cause::Unchecked, why);
+        }
         let is_used = |path: &String| self.lookups.iter().any(|(_, lookups): &(_, Lookups)| lookups.has(path));
         let unexplained = losses.iter().map(|loss| &loss.failed_without).filter(|paths| !paths.iter().any(is_used));
         if let Some(path) = unexplained.flatten().next().filter(|_| record.outcome.is_some_and(Outcome::is_clean)) {

@@ -190,8 +190,13 @@ impl Cluster {
         self.parts.iter().all(|part| matches!(part.standing, Standing::Held(PartState::Running | PartState::Paused)))
     }
 
+    /// Whether it is known to have failed or timed out before its record has come, as it is while it collects evidence.
+    pub fn has_failed(&self) -> bool {
+        self.parts.iter().any(|part| part.load.has_failed)
+    }
+
     pub fn can_move(&self) -> bool {
-        self.loss.is_none() && self.is_alive()
+        self.loss.is_none() && self.is_alive() && !self.has_failed()
     }
 
     /// An audit is of use only on the host that it was given.

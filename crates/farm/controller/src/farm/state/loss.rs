@@ -27,6 +27,9 @@ pub struct Loss {
     /// If it failed there, the files that it lacked and most hosts have.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_without: Vec<String>,
+    /// It had failed or timed out by the time that it was lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_failed: bool,
     /// Where the attempt ran.
     #[serde(default)]
     pub hosts: Vec<String>,
@@ -58,6 +61,7 @@ impl Loss {
             was_drained: false,
             of_sick_host: false,
             failed_without: Vec::new(),
+            had_failed: false,
             hosts: Vec::new(),
             wall: Duration::ZERO,
             outgrew: false,

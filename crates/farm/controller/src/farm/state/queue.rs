@@ -287,7 +287,7 @@ impl Queue {
             open.starved.insert(slot.branch, (loss.starved_bytes, Instant::now() + wait));
         }
         // With a store or a controller out of reach, nothing was attempted.
-        losses.extend(Some(loss).filter(|loss| loss.cause != Cause::Outage));
+        losses.extend(Some(loss).filter(|loss| loss.cause != Cause::Outage || loss.had_failed));
         let counted = losses.iter().filter(|loss| loss.counts()).count();
         if losses.len() - counted > MAX_UNCOUNTED {
             losses.iter().position(|loss| !loss.counts()).map(|oldest| losses.remove(oldest));
