@@ -64,6 +64,7 @@ fn a_kubeadm_cluster_keeps_its_timers_and_services_in_two_branches_and_in_a_repl
     for episode in ["kubernetes-pods.power-loss", "kubernetes-pods.partition"] {
         let output = scratch.stdout(episode, "test");
         assert!(output.ends_with("PASS\n"), "{output}");
+        assert_eq!(output.contains("renews its lease again"), episode.ends_with("partition"), "{output}");
         // The pods would run even if the kubelet could not measure them.
         let log = scratch.read(&format!("out/{episode}/kind-worker.stderr"));
         assert!(log.contains("Started kubelet") && !log.contains("failed to construct signal"), "{log}");
