@@ -245,6 +245,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Second readings of the tests that changed with sick hosts](second-readings-of-sick-hosts.md)
 - [Second readings of the tests of suites for kind](second-readings-of-kind.md)
 - [Second readings of the tests of memory](second-readings-of-memory.md)
+- [Second readings of the tests of evidence, and of those that moved to the Kubernetes table](second-readings-of-evidence.md)
 - [Second readings of the crates' moves and of the last bugs' tests](second-readings-of-moves-and-last-bugs.md)
 - [Second readings of the tests of histories](second-readings-of-histories.md)
 - [How the outside check knows that a branch is untried](untried-in-the-check.md)
