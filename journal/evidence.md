@@ -81,6 +81,10 @@ These held:
 |---|---|
 | a sweep of 40 failing branches, with and without `on_failure` | the same 40 digests, evidence from all three members in each, and 40 replays |
 | `each = true` with a pass, a skip and a failure | evidence for the failure alone, with the test's folder and toolchain |
+| a failure in the second step of an install, from the boot and from a kept stage | the crashing pod was named in both branches |
+| a cluster that a drain had moved | one attempt, with its evidence from the new host |
+| a host that runs out of memory during two collections | both ended with a notice, and both verdicts stood |
+| `status` of a cluster from `start`, during 20 s of collection | it waited, and then gave the failure |
 | a command that spins, past `real_limit` | stopped after 45 s with a notice, and the verdict stood |
 | a command that leaves links, a pipe, names with a newline or no UTF-8, 210 nested folders or a daemon | only plain files arrived, all within the folder |
 | a crash, a broken assertion and a spoilt line in the fork; 300 processes; a command past its member's memory | the verdict stood, and the commands ran on |
