@@ -74,5 +74,38 @@ So a suite that only computes beats its stock time only with `each`. In one memb
 
 - A search runs the whole command in each branch. It could draw a test for each, once a finding's test survives being renamed.
 - Each fork starts the runner anew, which for pytest with many plugins is 2 s. Forking after the collection would save that.
-- Compose's health checks that only an image declares are not waited for.
 - The `ginkgo` command's own flags are not translated.
+
+## What a tester found
+
+The tester was a model that wrote none of this. It ran ordinary projects outside and inside, and compared.
+
+| what was tried | what happened | the rule now |
+|---|---|---|
+| pytest's parameters from a set of tuples | **A false pass,** with one seed of three. Each fork had another order, so `case1` was another case in each, and some never ran | [forks share the listing's hash seed](bugs/forks-of-pytest-ran-other-parameters.md) |
+| `make` with an edited source and an old program that git does not ignore | **A false pass.** All copies had one time | [copies keep the order of their times](bugs/make-kept-a-stale-program.md) |
+| tracked tests that `.gitignore` matches; a link to tests outside the folder; a `.gitignore` with no `.git` | **Two false passes,** and a secret in the results | [git says what it tracks](bugs/the-tests-copy-lost-tests-and-kept-a-secret.md) |
+| a module that cannot be imported, under `pytest \| tee`; a `TestMain` that hides its output | **Two false passes** | [each is one test](bugs/a-listing-lost-a-module-or-a-package.md) |
+| Cargo's `[env]`, a macro's tests, `CARGO_TARGET_TMPDIR`; Go's `-coverprofile` and `-exec` | **A false pass,** three false failures, and tests that ran on the user's machine | [they get what the compiler gives](bugs/compiled-tests-lacked-their-surroundings.md) |
+| `uv run pytest`, a lone module that is installed for editing, an image's own health check | false failures | [all three work](bugs/a-suite-lacked-its-environment-or-began-early.md) |
+
+These held:
+
+- `pytest.exit` and `os._exit(0)` in a test and in a teardown, a session's fixture that fails, `subTest`, reruns, `-n`, `-x`, and names from `uuid4`, which fail. Go's `-count` and `-json`.
+- A test that a fault kills, one that hangs, `--duration`, a second verdict member, and `--repeat`.
+- conda's Python, and packages that setuptools and Hatch install for editing, also after an edit.
+- A farm of three hosts, with `collect` of a detached batch and each kind of `--keep-passes`. With `report`, a pass's JUnit case has its branch's name and not the runner's.
+- Shrinking a kill that comes within a millisecond of the fork.
+- google/go-cmp with `--each` gave the same 733 names and outcomes as `go test -json`. pallets/itsdangerous passed whole, and 25 of its tests in forks.
+
+Ginkgo 2, a host with another system Python, and a musl target were not run, for want of each.
+
+**Short suites are slower than stock.** These are seconds from a debug build, on four cores at a load of 100:
+
+| suite | stock | `lockstep test` | with `--each` |
+|---|---|---|---|
+| go-cmp | 1.7 | 2.4 | 4.4 |
+| itsdangerous, 297 tests | 1.5 | 3.2 | not run |
+| 25 of those | 0.6 | not run | 10.5 |
+
+The last is 0.7 s of pytest's own start in each fork. Only a fork after the collection would save that, and among plain members a fork's moment is a time and not an event.

@@ -4,6 +4,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 
 | bug | what went wrong | state |
 |---|---|---|
+| [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | mended |
+| [a-suite-lacked-its-environment-or-began-early](a-suite-lacked-its-environment-or-began-early.md) | A suite lacked its environment, or began too early | mended |
 | [abandoned-backup-replaces-a-batch-of-the-same-name](abandoned-backup-replaces-a-batch-of-the-same-name.md) | A backup of a history that was given up replaced a batch of the same name | mended |
 | [abandoned-backup-replaces-the-upgraded-log](abandoned-backup-replaces-the-upgraded-log.md) | A backup of a history that was given up replaced an upgrade's log | mended |
 | [abandoned-order-undoes-a-later-one](abandoned-order-undoes-a-later-one.md) | An order whose caller had gone could undo a later one | mended |
@@ -137,6 +139,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [commands-outlast-their-terminal](commands-outlast-their-terminal.md) | SIGHUP left a hold's command running, and `run \| head` its batch | mended |
 | [commit-is-confirmed-though-its-flush-failed](commit-is-confirmed-though-its-flush-failed.md) | A commit was confirmed though its flush had failed | mended |
 | [compare-of-own-code-sees-a-breakpoint](compare-of-own-code-sees-a-breakpoint.md) | A compare of a program's own code saw a breakpoint | mended |
+| [compiled-tests-lacked-their-surroundings](compiled-tests-lacked-their-surroundings.md) | Compiled tests lacked what Go and Cargo give them | mended |
 | [compose-override-file-is-left-out](compose-override-file-is-left-out.md) | `compose.override.yaml` was left out | mended |
 | [compose-run-passes-before-its-tests-end](compose-run-passes-before-its-tests-end.md) | A Compose run passed before its tests had ended | mended |
 | [connection-stalls-when-address-moves-to-its-client](connection-stalls-when-address-moves-to-its-client.md) | A connection stalled when its address moved to or from its client | mended |
@@ -373,6 +376,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forked-child-hangs-as-it-leaves-a-forward-block](forked-child-hangs-as-it-leaves-a-forward-block.md) | A forked child hung as it left a `forward` block | mended |
 | [forked-workers-stall-a-member-in-real-time](forked-workers-stall-a-member-in-real-time.md) | A member with forked workers nearly hung in real time | mended |
 | [forks-cannot-leave-a-host-that-is-short-of-memory](forks-cannot-leave-a-host-that-is-short-of-memory.md) | Forks could not leave a host that was short of memory | mended |
+| [forks-of-pytest-ran-other-parameters](forks-of-pytest-ran-other-parameters.md) | Forks of pytest ran other parameters than their names said | mended |
 | [forward-block-ends-well-on-a-cleaned-member](forward-block-ends-well-on-a-cleaned-member.md) | A `forward` block ended well on a cleaned member | mended |
 | [forward-block-leaves-the-cluster-running](forward-block-leaves-the-cluster-running.md) | A Python `forward` block left its cluster running for seconds | mended |
 | [forward-dies-with-many-connections](forward-dies-with-many-connections.md) | `forward` died at about 270 connections | mended |
@@ -606,6 +610,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [lost-hold-leaves-commands-children-running](lost-hold-leaves-commands-children-running.md) | A lost hold left its command's children running | mended |
 | [lost-host-strands-episodes-with-large-caps](lost-host-strands-episodes-with-large-caps.md) | A lost host left an episode with large caps queued beside an idle one | mended |
 | [low-limit-on-address-space-is-not-named](low-limit-on-address-space-is-not-named.md) | A low `ulimit -v` showed only as "exited with status 12" | mended |
+| [make-kept-a-stale-program](make-kept-a-stale-program.md) | `make` ran a program that was built before the last edit | mended |
 | [many-entries-of-files-took-minutes](many-entries-of-files-took-minutes.md) | 30,000 entries of `files` were not submitted within 30 s | mended |
 | [many-log-followers-stop-an-agent](many-log-followers-stop-an-agent.md) | Many followers of a log stopped an agent | mended |
 | [many-requests-at-once-hang-the-controller-for-good](many-requests-at-once-hang-the-controller-for-good.md) | Many requests at once hung the controller for good | mended |
@@ -1270,6 +1275,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [terminal-deadlocks-on-small-input](terminal-deadlocks-on-small-input.md) | A terminal deadlocked at 4 KiB of input | mended |
 | [test-commands-of-a-late-member-are-dropped](test-commands-of-a-late-member-are-dropped.md) | A late member's test commands were dropped | mended |
 | [thawed-member-stalls-for-seconds](thawed-member-stalls-for-seconds.md) | A thawed member stalled for seconds | mended |
+| [the-tests-copy-lost-tests-and-kept-a-secret](the-tests-copy-lost-tests-and-kept-a-secret.md) | The test's copy lost tests, and kept a secret | mended |
 | [threads-assertions-are-mixed](threads-assertions-are-mixed.md) | Assertions that threads wrote side by side were mixed | mended |
 | [threads-outlive-fatal-signal-during-flush](threads-outlive-fatal-signal-during-flush.md) | Threads ran on after a fatal signal during a flush | mended |
 | [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads shared it | mended |

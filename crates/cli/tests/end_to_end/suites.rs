@@ -45,6 +45,16 @@ impl Scratch {
         cases::in_file(&self.path(junit)).unwrap().into_iter().map(|case| (case.name, word(case.status))).collect()
     }
 
+    fn use_own_pytest(&mut self) {
+        self.shell(&format!(
+            r#"/usr/bin/python3 -m venv --without-pip own; packages=$PWD/$(echo own/lib/*/site-packages)
+            cd "$(PATH={:?}:$PATH python3 -c 'import pytest; print(pytest.__path__[0])')/.."
+            cp -a pytest _pytest pluggy* iniconfig packaging pygments py.py "$packages""#,
+            repository(".venv/bin")
+        ));
+        self.put_first_on_path("own/bin");
+    }
+
     fn put_first_on_path(&mut self, folder: &str) {
         self.set_env("PATH", &format!("{}:{}", self.path(folder).display(), std::env::var("PATH").unwrap()));
     }
@@ -302,4 +312,112 @@ fn a_sweep_lays_its_faults_over_each_test_and_a_failure_shrinks_and_retries() {
     scratch.write("project/one.sh", asking(1));
     let found = scratch.in_project(&["search", "episode.toml", "--first", "--seed", "1", "--out", "../found"]).exits(1);
     assert!(found.stdout.contains("exited with 5"), "{}", found.stdout);
+}
+
+#[test]
+fn forks_of_pytest_agree_on_a_sets_order_and_no_script_hides_a_broken_module() {
+    let module = "import pytest\n@pytest.mark.parametrize('case', {(name, 1) for name in 'abcdef'})\n\
+                  def test_one(case): print('it is', case[0])";
+    let mut scratch = Scratch::project("runner = 'pytest'", &[("test_a.py", module), ("test_b.py", "import absent")]);
+    scratch.use_own_pytest();
+    scratch.test(&["--each", "--seed", "1", "--", "sh", "-c", "python -m pytest -s | cat"]).exits(1);
+    let (passed, failed): (Outcomes, Outcomes) =
+        scratch.outcomes("junit.xml").into_iter().partition(|it| it.1 == "pass");
+    assert_eq!((passed.len(), failed), (6, outcomes([("test_b.py", "fail")])));
+    assert_eq!(scratch.shell("cat out/*/test.stdout | grep -o 'it is .' | sort -u | wc -l"), "6\n");
+}
+
+#[test]
+fn the_copy_has_what_git_tracks_and_never_what_gitignore_keeps_out() {
+    let files = [(".gitignore", "local*"), ("local/test", "exit 3"), ("local.env", "hunter2")];
+    let scratch = Scratch::project("", &files);
+    let run_all = ["--", "sh", "-c", "! [ -e local.env ] && for test in $(find . -name test); do sh $test; done"];
+    scratch.test(&["--", "sh", "-c", "! [ -e local.env ]"]).exits(0);
+    scratch.shell("cd project; git init -q; git add -f local");
+    assert!(scratch.test(&run_all).exits(1).stdout.contains("exited with 3"));
+    assert_eq!(scratch.shell("grep -rl hunter2 out || :"), "");
+}
+
+#[test]
+fn a_link_to_what_the_test_would_not_get_is_refused() {
+    let scratch = Scratch::project("", &[("own", "")]);
+    scratch.write("common/test", "").shell("cd project; ln -s ../common /bin/sh ../absent .; ln -s own near");
+    let said = scratch.test(&["--", "true"]).exits(2).stderr;
+    assert!(said.contains("common, which the test would not get"), "{said}");
+    scratch.shell("echo \"inputs = ['../common']\" >> project/episode.toml");
+    scratch.test(&["--", "cat", "common/test", "near"]).exits(0);
+}
+
+#[test]
+fn make_sees_that_a_source_is_newer_than_what_was_built_from_it() {
+    let makefile = "e2e: built\n\tsh built\nbuilt: source\n\tcp source built";
+    let scratch = Scratch::project("", &[("Makefile", makefile), ("built", "exit 0"), ("source", "exit 1")]);
+    scratch.shell("cd project; touch -d 2021-01-01 built; touch -d 2021-01-02 source");
+    scratch.test(&["--", "make"]).exits(1);
+    scratch.shell("touch -d 2021-01-03 project/built");
+    scratch.test(&["--", "make"]).exits(0);
+}
+
+#[test]
+fn go_loses_no_package_that_hides_its_output_and_runs_no_test_outside() {
+    let quiet = r#"package quiet
+import ("os"; "testing")
+func TestMain(m *testing.M) { os.Stdout, _ = os.OpenFile(os.DevNull, os.O_WRONLY, 0); os.Exit(m.Run()) }
+func TestHidden(t *testing.T) { t.Fatal() }"#;
+    let plain = "package kv\nimport (\"os\"; \"testing\")\nfunc TestPut(t *testing.T) { os.Create(\"ran\") }";
+    let timed = "package timed\nimport \"testing\"\nfunc BenchmarkPut(b *testing.B) {}";
+    let files = [
+        ("go.mod", "module example.org/kv\ngo 1.21"),
+        ("a_test.go", plain),
+        ("quiet/a_test.go", quiet),
+        ("timed/a_test.go", timed),
+    ];
+    let mut scratch = Scratch::project("", &files);
+    scratch.set_env("GOCACHE", scratch.shell("go env GOCACHE").trim_end());
+    scratch.test(&["--each", "--", "go", "test", "./..."]).exits(1);
+    assert_eq!(
+        scratch.outcomes("junit.xml"),
+        outcomes([("TestPut", "pass"), ("./quiet", "fail"), ("./timed", "skip")])
+    );
+    scratch.test(&["--", "go", "test", "-coverprofile=../c.out", "."]).exits(0);
+    assert_eq!(scratch.shell("find out/episode -name cover.out -exec cat {} +"), "mode: set\n");
+    assert!(scratch.test(&["--", "go", "test", "-exec", "env", "."]).exits(2).stderr.contains("on this machine"));
+    assert!(!scratch.path("project/ran").exists());
+}
+
+#[test]
+fn cargos_tests_have_its_variables_libraries_and_scratch_folder() {
+    let tests = r#"
+        #[test] fn writes() { std::fs::write(concat!(env!("CARGO_TARGET_TMPDIR"), "/a"), "").unwrap() }
+        #[test] fn gated() { assert_ne!(std::env::var("E2E").as_deref(), Ok("on")) }"#;
+    let files = [
+        ("Cargo.toml", "package = { name = 'kv', edition = '2024' }\nlib.proc-macro = true\n[workspace]"),
+        (".cargo/config.toml", "env.E2E = 'on'"),
+        (".gitignore", "target"),
+        ("src/lib.rs", "#[test] fn expands() {}"),
+        ("tests/e2e.rs", tests),
+    ];
+    let mut scratch = Scratch::project("", &files);
+    scratch.set_env("E2E", "hunter2");
+    scratch.test(&["--each", "--", "cargo", "test"]).exits(1);
+    assert_eq!(scratch.outcomes("junit.xml"), outcomes([("expands", "pass"), ("writes", "pass"), ("gated", "fail")]));
+}
+
+/// uv is not among CI's packages. This one fetches packages unless it is told not to, as the real one does.
+#[test]
+fn uv_syncs_outside_and_a_lone_module_is_sent_for_editing() {
+    let uv = "#!/bin/sh -e\n[ \"$UV_NO_SYNC\" ] || cp ../finder.py ../finder.pth .venv/lib/*/site-packages\n\
+              for folder in .venv/lib/*/site-packages; do mv $folder/finder.py $folder/__editable__lone.py || :; done\n\
+              shift; exec .venv/bin/\"$@\"";
+    let mut scratch = Scratch::project("", &[("pyproject.toml", ""), (".gitignore", ".venv")]);
+    let lone = scratch.path("other/lone").display().to_string();
+    scratch
+        .write("bin/uv", uv)
+        .write("other/lone.py", "")
+        .write("finder.py", format!("MAPPING = {{'lone': {lone:?}}}"));
+    scratch.write("finder.pth", "import __editable__lone");
+    scratch.shell("chmod +x bin/uv; /usr/bin/python3 -m venv --without-pip project/.venv");
+    scratch.put_first_on_path("bin");
+    let script = "from __editable__lone import *; open(MAPPING['lone'] + '.py')";
+    scratch.test(&["--", "uv", "run", "python", "-c", script]).exits(0);
 }

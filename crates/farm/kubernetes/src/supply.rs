@@ -3,7 +3,8 @@
 use crate::{
     NODE_IMAGE, building,
     cache::{Cache, about, fixed_time},
-    fetching, node_image, plan_of, staging,
+    fetching, node_image, plan_of,
+    staging::{self, Times},
 };
 use lockstep_episode::{Episode, GuestFile, Member, Source};
 use lockstep_node_plan::{
@@ -24,6 +25,8 @@ use std::{
 static NODE_PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/lockstep-node"));
 /// The test gets these from the nodes' image, in place of its own.
 const TOOLS: [&str; 2] = ["kubectl", "helm"];
+/// A kept boot that is older than any of the test's files does not serve.
+const DATE_MARK: &str = "/lockstep/date-mark";
 const PROGRAMS: &str = "/usr/local/bin";
 
 pub struct Supplier<'a> {
@@ -33,7 +36,7 @@ pub struct Supplier<'a> {
     /// Gives what Lockstep itself has written in a folder, or reads from there by other means.
     left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>,
     tell: &'a dyn Fn(&str),
-    staged: HashMap<(PathBuf, bool), PathBuf>,
+    staged: HashMap<(PathBuf, bool, Times), PathBuf>,
     /// The builds that have run for this command, which episodes may share.
     built: Vec<(Build, building::Outcome)>,
 }
@@ -181,14 +184,20 @@ impl<'a> Supplier<'a> {
 
     /// The folder in which a machine starts is a project's, and loses what git ignores. All else was named.
     fn stage_files(&mut self, test: &mut Member) -> io::Result<()> {
+        let times = if test.verdict { Times::YearEarlier } else { Times::Fixed };
+        let mut copies = Vec::new();
         for file in test.files.iter_mut().filter(|file| file.source.packed_digest().is_none()) {
             let Source::Local(source) = &mut file.source else { continue };
-            let key = (source.clone(), Some(&file.path) == test.working_dir.as_ref());
+            let key = (source.clone(), Some(&file.path) == test.working_dir.as_ref(), times);
             if !self.staged.contains_key(&key) {
-                let copy = staging::stage(source, key.1, (self.left_out)(source), &self.copies)?;
+                let copy = staging::stage(source, key.1, times, (self.left_out)(source), &self.copies)?;
                 self.staged.insert(key.clone(), copy);
             }
             source.clone_from(&self.staged[&key]);
+            copies.push(source.clone());
+        }
+        if times == Times::YearEarlier {
+            give(test, DATE_MARK, staging::date_mark(&copies, &self.copies)?);
         }
         Ok(())
     }

@@ -2,9 +2,10 @@
 //!
 //! They run as the user typed them, with a stand-in for what runs each test program. So they read their own flags, and no test runs here.
 
-use crate::{Supplier, give, outside};
+use crate::{Supplier, give, given, outside, toolchain::is_system};
 use lockstep_episode::Member;
-use lockstep_suite_plan::{Plan, Program, Runner};
+use lockstep_suite_plan::{Plan, Program, RESULTS_FOLDER, Runner};
+use memchr::memmem;
 use serde_json::Value;
 use std::{
     env, fs, io,
@@ -13,7 +14,12 @@ use std::{
     process::Command,
 };
 
-const CARGO_RUNNER: &str = "CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER";
+const CARGO_RUNNERS: [&str; 2] =
+    ["CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER", "CARGO_TARGET_X86_64_UNKNOWN_LINUX_MUSL_RUNNER"];
+const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
+/// A program names its shared libraries within this many bytes.
+const HEADER_BYTES: usize = 1 << 20;
+const GO_COVERAGE: &str = "-test.coverprofile=";
 /// These name files in a folder that `go test` has deleted by now.
 const GO_OWN_FLAGS: [&str; 2] = ["-test.testlogfile=", "-test.gocoverdir="];
 
@@ -22,16 +28,26 @@ fn script(folder: &Path, name: &str, text: &str) -> io::Result<PathBuf> {
     fs::write(&path, text).and_then(|()| fs::set_permissions(&path, PermissionsExt::from_mode(0o755))).map(|()| path)
 }
 
+/// The variables that the `[env]` tables of a project's Cargo settings give its tests. Those of the user's home may be secrets.
+fn configured_names(folder: &Path) -> Vec<String> {
+    let folders = folder.ancestors().filter(|folder| env::home_dir().is_none_or(|home| home != *folder));
+    let files = folders.flat_map(|folder| [".cargo/config.toml", ".cargo/config"].map(|name| folder.join(name)));
+    let table = |file| fs::read_to_string(file).ok()?.parse::<toml::Table>().ok()?.remove("env")?.as_table().cloned();
+    files.filter_map(table).flatten().map(|(name, _)| name).collect()
+}
+
 /// The programs that the stand-in has noted, each with the path of its copy.
-fn noted(notes: &Path) -> io::Result<Vec<(Program, PathBuf)>> {
+fn noted(notes: &Path, configured: &[String]) -> io::Result<Vec<(Program, PathBuf)>> {
     let read = |notes: PathBuf| {
         let text = |name| fs::read(notes.join(name)).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
         let (folder, words, variables) = (text("folder")?, text("words")?, text("env")?);
         let variables = variables.split('\0').filter_map(|variable| variable.split_once('='));
         // Only what Cargo has set is sent, since the shell's own may be secrets.
         let is_cargos = |(name, value): &(&str, &str)| {
-            (name.starts_with("CARGO_") && *name != CARGO_RUNNER || *name == "OUT_DIR")
-                && env::var_os(name).is_none_or(|own| own != *value)
+            configured.iter().any(|it| it == name)
+                || (name.starts_with("CARGO_") && !CARGO_RUNNERS.contains(name)
+                    || ["OUT_DIR", LIBRARY_PATH].contains(name))
+                    && env::var_os(name).is_none_or(|own| own != *value)
         };
         let program = Program {
             name: String::new(),
@@ -71,19 +87,31 @@ impl Supplier<'_> {
             (Some("cargo"), _) if at == 1 || words[1].starts_with('+') => Runner::Cargo,
             _ => return Ok(()),
         };
+        let own_flags = words.iter().take_while(|word| !word.ends_with("-args"));
+        if runner == Runner::Go
+            && own_flags.filter_map(|word| word.split('=').next()).any(|it| ["-exec", "--exec"].contains(&it))
+        {
+            return Err(io::Error::other("`-exec` would run the tests on this machine\n help: remove it"));
+        }
         (self.tell)(&format!("Compiling the tests with {}", words[0]));
         let notes = tempfile::tempdir()?;
         let stand_in = script(notes.path(), "stand-in", include_str!("stand_in.sh"))?;
         // Go wants its `-C FOLDER` first.
         let at = at + 1 + if words.get(at + 1) == Some(&"-C") { 2.min(words.len() - at - 1) } else { 0 };
         let mut command = outside::command(words[0].as_ref(), folder, &words[1..at]);
+        let configured = if runner == Runner::Cargo { configured_names(folder) } else { Vec::new() };
+        configured.iter().for_each(|name| _ = command.env_remove(name));
         command.envs(member.env.iter().filter(|(name, _)| !["HOME", "PATH", "KUBECONFIG"].contains(&name.as_str())));
         let programs = if runner == Runner::Go {
             outside::ask(command.arg(format!("-exec='{}'", stand_in.display())).args(&words[at..]))?;
             go_programs(notes.path(), folder)?
         } else {
-            command.arg("--message-format=json-render-diagnostics").args(&words[at..]).env(CARGO_RUNNER, stand_in);
-            self.cargo_programs(command, notes.path(), member)?
+            // A runner for the target's own name wins over this one, which is for all other targets.
+            command
+                .arg(format!("--config=target.'cfg(all())'.runner=[{}]", Value::from(stand_in.display().to_string())));
+            command.envs(CARGO_RUNNERS.map(|name| (name, &stand_in)));
+            command.arg("--message-format=json-render-diagnostics").args(&words[at..]);
+            self.cargo_programs(command, notes.path(), &configured, member)?
         };
         for (program, copy) in programs {
             give(member, &program.words[0], self.copies.file(&fs::read(copy)?, 0o755)?)?;
@@ -102,6 +130,7 @@ impl Supplier<'_> {
         &self,
         mut command: Command,
         notes: &Path,
+        configured: &[String],
         member: &mut Member,
     ) -> io::Result<Vec<(Program, PathBuf)>> {
         let messages = outside::ask(command.env("RUSTDOC", script(notes, "list", include_str!("list_doc_tests.sh"))?))?;
@@ -111,7 +140,10 @@ impl Supplier<'_> {
             let help = "add --tests to the command, and run them with `cargo test --doc`";
             return Err(io::Error::other(format!("the documentation's tests cannot be compiled ahead\n help: {help}")));
         }
-        let mut programs = noted(notes)?;
+        let mut programs = noted(notes, configured)?;
+        programs
+            .iter_mut()
+            .try_for_each(|(program, copy)| self.give_surroundings(member, program, &fs::read(copy)?))?;
         for message in messages.lines().flat_map(serde_json::from_str::<Value>) {
             let Some(path) = message["executable"].as_str() else { continue };
             match programs.iter_mut().find(|(program, _)| program.words[0] == path) {
@@ -125,15 +157,47 @@ impl Supplier<'_> {
         }
         Ok(programs)
     }
+
+    /// An empty `CARGO_TARGET_TMPDIR`, and the shared libraries that Cargo finds for a program, as a macro's tests need Rust's own.
+    fn give_surroundings(&self, member: &mut Member, program: &mut Program, contents: &[u8]) -> io::Result<()> {
+        let targets = Path::new(&program.words[0]).ancestors().filter(|folder| folder.join("CACHEDIR.TAG").exists());
+        for scratch in targets.map(|target| target.join("tmp")).filter(|path| path.is_dir()) {
+            if given(member, &scratch).is_none() {
+                give(member, scratch, self.copies.get("empty", |folder| fs::create_dir(folder))?)?;
+            }
+        }
+        let (search_path, mut folders) = (program.env.remove(LIBRARY_PATH).unwrap_or_default(), Vec::new());
+        let header = &contents[..contents.len().min(HEADER_BYTES)];
+        for folder in search_path.split(':').filter(|folder| folder.starts_with('/')) {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                let (name, path) = (entry.file_name().display().to_string(), entry.path());
+                if name.contains(".so") && memmem::find(header, format!("\0{name}\0").as_bytes()).is_some() {
+                    if given(member, &path).is_none() && !is_system(&path) {
+                        give(member, &path, self.copies.file(&fs::read(&path)?, 0o755)?)?;
+                    }
+                    folders.push(folder);
+                }
+            }
+        }
+        if !folders.is_empty() {
+            folders.extend(member.env.get(LIBRARY_PATH).map(String::as_str));
+            program.env.insert(LIBRARY_PATH.into(), folders.join(":"));
+        }
+        Ok(())
+    }
 }
 
 fn go_programs(notes: &Path, folder: &Path) -> io::Result<Vec<(Program, PathBuf)>> {
-    let mut programs = noted(notes)?;
+    let mut programs = noted(notes, &[])?;
     for (program, _) in &mut programs {
         program.name = relative(&program.folder, folder);
         let file = Path::new(&program.words[0]).file_name().unwrap_or_default().display();
         program.words[0] = format!("/lockstep/compiled{}/{file}", program.folder);
         program.words.retain(|word| !GO_OWN_FLAGS.iter().any(|flag| word.starts_with(flag)));
+        for word in program.words.iter_mut().filter(|word| word.starts_with(GO_COVERAGE)) {
+            *word = format!("{GO_COVERAGE}{RESULTS_FOLDER}/cover{}.out", program.name[1..].replace('/', "-"));
+        }
+        program.env.remove(LIBRARY_PATH);
         program.env.insert("PWD".into(), program.folder.clone());
     }
     Ok(programs)

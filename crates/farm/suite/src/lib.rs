@@ -12,12 +12,15 @@ mod toolchain;
 use cache::Cache;
 use lockstep_episode::{Episode, GuestFile, Member, Source};
 use lockstep_suite_plan::{JOB_VARIABLE, Job, PLAN_PATH, PLAN_VARIABLE, PROGRAM, Plan, RESULTS_FOLDER};
+use path_clean::PathClean;
+use staging::Times;
 use std::{
     collections::HashSet,
     io,
     path::{Path, PathBuf},
     time::Duration,
 };
+use walkdir::WalkDir;
 
 static TEST_PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/lockstep-test"));
 
@@ -48,6 +51,24 @@ fn given(member: &Member, path: &Path) -> Option<PathBuf> {
         let (Source::Local(source), rest) = (&file.source, path.strip_prefix(&file.path).ok()?) else { return None };
         Some(PathBuf::from_iter(source.iter().chain(rest))).filter(|path| path.symlink_metadata().is_ok())
     })
+}
+
+/// Runners pass over a broken link in silence, and so over the tests behind it.
+fn check_links(member: &Member, folder: &Path) -> io::Result<()> {
+    let Some(copy) = given(member, folder) else { return Ok(()) };
+    for entry in WalkDir::new(&copy).into_iter().flatten().filter(|entry| entry.path_is_symlink()) {
+        let link = folder.join(entry.path().strip_prefix(&copy).expect("the walk began there"));
+        let Ok(real) = link.canonicalize() else { continue };
+        let named = link.with_file_name(entry.path().read_link()?).clean();
+        if [&real, &named].iter().all(|path| given(member, path).is_none() && !toolchain::is_system(path)) {
+            let (link, help) = (link.display(), "add that to the `inputs` of [test], or have git ignore the link");
+            return Err(io::Error::other(format!(
+                "{link} leads to {}, which the test would not get\n help: {help}",
+                named.display()
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn set_job(member: &mut Member, job: &Job) {
@@ -88,20 +109,21 @@ impl<'a> Supplier<'a> {
         let folder = PathBuf::from(member.working_dir.clone().unwrap_or_default());
         for GuestFile { path, source } in member.files.iter_mut().filter(|_| !plan.has_kubernetes) {
             if let Source::Local(source) = source {
-                *source = self.stage(source, folder == *path)?;
+                *source = self.stage(source, folder == *path, Times::Own)?;
             }
         }
         let start = member.command.len().saturating_sub(plan.words);
         let command = member.command[start..].to_vec();
         self.compile(member, &mut plan, &command, &folder)?;
         self.give_toolchain(member, &mut plan, &command, &folder)?;
+        check_links(member, &folder)?;
         member.command.insert(start, PROGRAM.into());
         member.results.push(RESULTS_FOLDER.into());
         set_job(member, if plan.each { &Job::Each } else { &Job::Whole });
         give(member, PLAN_PATH, self.copies.file(&serde_json::to_vec(&plan)?, 0o644)?)
     }
 
-    fn stage(&self, source: &Path, heeds_git: bool) -> io::Result<PathBuf> {
-        staging::stage(source, heeds_git, (self.left_out)(source), &self.copies)
+    fn stage(&self, source: &Path, heeds_git: bool, times: Times) -> io::Result<PathBuf> {
+        staging::stage(source, heeds_git, times, (self.left_out)(source), &self.copies)
     }
 }

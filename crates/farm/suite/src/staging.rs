@@ -1,17 +1,67 @@
-//! Copies of the test's files that have one fixed time, so that an edit keeps the cluster's boot.
+//! Copies of the test's files. In a Kubernetes episode they are dated back, so that an edit keeps the cluster's boot.
 //!
-//! A kept boot has its own date, at which a newer certificate is not valid yet. So a file that may hold one keeps its time.
+//! A kept boot has its own date, at which a newer certificate is not valid yet. So the time of a file that may hold one must still show.
 
-use crate::cache::{Cache, about, fixed_time};
+use crate::{
+    cache::{Cache, about, fixed_time},
+    outside,
+};
 use lockstep_episode::{limits::MAX_FILES_BYTES, may_hold_credential, units::format_size};
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
+    ffi::OsStr,
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::fs::{PermissionsExt, symlink},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{PermissionsExt, symlink},
+    },
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
+use walkdir::WalkDir;
+
+const YEAR: Duration = Duration::from_hours(365 * 24);
+
+/// The times of the copies.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Times {
+    Own,
+    /// They are older than any kept boot, and `make` still sees which of two is newer. These need a [`date_mark`].
+    YearEarlier,
+    /// They are no part of a stage's key, but for those of files that may hold a certificate.
+    Fixed,
+}
+
+impl Times {
+    fn of(self, own: SystemTime, contents: &[u8]) -> SystemTime {
+        match self {
+            Self::YearEarlier => SystemTime::UNIX_EPOCH.max(own - YEAR),
+            Self::Fixed if !may_hold_certificate(contents) => fixed_time(),
+            _ => own,
+        }
+    }
+}
+
+fn may_hold_certificate(contents: &[u8]) -> bool {
+    // Any other file could be a key store, in which no pattern finds a certificate.
+    let is_plain = contents.starts_with(b"\x7fELF") || str::from_utf8(contents).is_ok();
+    !is_plain || may_hold_credential(contents)
+}
+
+/// An empty file with the real time of the newest file that may hold a certificate, in copies that are a year earlier.
+pub fn date_mark(copies: &[PathBuf], cache: &Cache) -> io::Result<PathBuf> {
+    let mut newest = fixed_time();
+    for entry in copies.iter().flat_map(WalkDir::new) {
+        let (found, path) = entry.and_then(|entry| Ok((entry.metadata()?, entry.into_path())))?;
+        let time = found.modified()? + YEAR;
+        if found.is_file() && time > newest && may_hold_certificate(&fs::read(path)?) {
+            newest = time;
+        }
+    }
+    let key = format!("mark-{}", blake3::hash(format!("{newest:?}").as_bytes()));
+    cache.get(&key, |path| File::create_new(path)?.set_modified(newest))
+}
 
 enum Entry {
     Folder,
@@ -21,7 +71,7 @@ enum Entry {
 
 impl Entry {
     /// Sockets, pipes and devices are none.
-    fn read(path: &Path) -> io::Result<Option<Self>> {
+    fn read(path: &Path, times: Times) -> io::Result<Option<Self>> {
         let found = path.symlink_metadata()?;
         if found.is_symlink() {
             return Ok(Some(Self::Link(path.read_link()?)));
@@ -29,9 +79,7 @@ impl Entry {
             return Ok(found.is_dir().then_some(Self::Folder));
         }
         let contents = fs::read(path)?;
-        // Any other file could be a key store, in which no pattern finds a certificate.
-        let is_plain = contents.starts_with(b"\x7fELF") || str::from_utf8(&contents).is_ok();
-        let time = if is_plain && !may_hold_credential(&contents) { fixed_time() } else { found.modified()? };
+        let time = times.of(found.modified()?, &contents);
         Ok(Some(Self::File { contents, mode: found.permissions().mode() & 0o777, time }))
     }
 
@@ -57,15 +105,30 @@ impl Entry {
     }
 }
 
+/// The files that git tracks in a folder, with the folders that lead to them. No pattern makes git ignore these.
+fn tracked(folder: &Path) -> BTreeSet<PathBuf> {
+    let listed = outside::command("git".as_ref(), folder, &["ls-files", "-z", "--recurse-submodules"]).output();
+    let names = listed.map(|output| output.stdout).unwrap_or_default();
+    let names = names.split(|byte| *byte == 0).flat_map(|name| Path::new(OsStr::from_bytes(name)).ancestors());
+    names.filter(|name| *name != "").map(|name| folder.join(name)).collect()
+}
+
 /// The paths in a file or folder, each folder before what it holds.
 pub fn list(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>) -> io::Result<Vec<PathBuf>> {
     let mut walk = ignore::WalkBuilder::new(source);
-    walk.standard_filters(heeds_git).hidden(false).ignore(false).sort_by_file_name(Ord::cmp);
+    walk.standard_filters(heeds_git).hidden(false).ignore(false);
+    // A copy of a checkout may have lost its `.git`, and kept the secrets that its `.gitignore` names.
+    if source.ancestors().all(|folder| !folder.join(".git").exists()) {
+        walk.require_git(false).parents(false);
+    }
+    let mut tracked = if heeds_git { tracked(source) } else { BTreeSet::new() };
+    tracked.retain(|path| path.symlink_metadata().is_ok() && !path.ancestors().any(|it| left_out.contains(it)));
     walk.filter_entry(move |entry| !(left_out.contains(entry.path()) || heeds_git && entry.file_name() == ".git"));
-    let (mut paths, mut bytes) = (Vec::new(), 0);
-    for entry in walk.build() {
-        let entry = entry.map_err(io::Error::other)?;
-        bytes += entry.metadata().map_err(io::Error::other)?.len();
+    let (mut paths, mut bytes) = (BTreeSet::new(), 0);
+    for path in walk.build().map(|entry| entry.map(ignore::DirEntry::into_path)).chain(tracked.into_iter().map(Ok)) {
+        let path = path.map_err(io::Error::other)?;
+        let size = path.symlink_metadata().map_err(about(path.display()))?.len();
+        bytes += if paths.insert(path) { size } else { 0 };
         if bytes > MAX_FILES_BYTES {
             let help = "have git ignore what the test does not need, or give the episode a folder of its own";
             let (source, most) = (source.display(), format_size(MAX_FILES_BYTES));
@@ -73,18 +136,23 @@ pub fn list(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>) -> io::R
                 "the test would get {source}, which holds over {most}\n help: {help}"
             )));
         }
-        paths.push(entry.into_path());
     }
-    Ok(paths)
+    Ok(Vec::from_iter(paths))
 }
 
 /// The copy is found by its contents, so it is never stale.
-pub fn stage(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>, cache: &Cache) -> io::Result<PathBuf> {
+pub fn stage(
+    source: &Path,
+    heeds_git: bool,
+    times: Times,
+    left_out: HashSet<PathBuf>,
+    cache: &Cache,
+) -> io::Result<PathBuf> {
     let paths = list(source, heeds_git, left_out)?;
     let visit = |each: &mut dyn FnMut(&Path, Entry) -> io::Result<()>| {
         let mut key = blake3::Hasher::new();
         for path in &paths {
-            let Some(entry) = Entry::read(path).map_err(about(path.display()))? else { continue };
+            let Some(entry) = Entry::read(path, times).map_err(about(path.display()))? else { continue };
             let below = path.strip_prefix(source).expect("the walk began there");
             writeln!(key, "{below:?} {}", entry.describe())?;
             each(below, entry)?;
@@ -102,7 +170,6 @@ pub fn stage(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>, cache: 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
 
     struct Project(tempfile::TempDir);
 
@@ -115,7 +182,7 @@ mod tests {
         fn stage(&self, heeds_git: bool) -> PathBuf {
             let cache = Cache { folder: self.0.path().join("cache"), most_idle: Duration::MAX };
             let root = self.0.path().join("project");
-            stage(&root, heeds_git, [root.join("out")].into(), &cache).unwrap()
+            stage(&root, heeds_git, Times::Fixed, [root.join("out")].into(), &cache).unwrap()
         }
     }
 
@@ -154,5 +221,25 @@ mod tests {
         files.iter().for_each(|(name, contents)| project.write(name, contents));
         let is_fixed = |name| project.stage(true).join(name).metadata().unwrap().modified().unwrap() == fixed_time();
         assert_eq!(files.map(|(name, _)| is_fixed(name)), [true, true, false, false]);
+    }
+
+    #[test]
+    fn dating_back_keeps_the_order_of_times_and_marks_the_newest_certificate() {
+        let project = Project(tempfile::tempdir().unwrap());
+        let (root, cache) = (
+            project.0.path().join("project"),
+            Cache { folder: project.0.path().join("cache"), most_idle: Duration::MAX },
+        );
+        let files: [(_, &[u8]); 3] =
+            [("secret", b"tls.crt: LS0tLS1CRUdJTi"), ("built.jar", b"\xff"), ("source", b"plain")];
+        let own = |nth: u64| fixed_time() + Duration::from_secs(nth);
+        for (nth, (name, contents)) in (1..).zip(files) {
+            project.write(name, contents);
+            File::open(root.join(name)).unwrap().set_modified(own(nth)).unwrap();
+        }
+        let copy = stage(&root, true, Times::YearEarlier, HashSet::new(), &cache).unwrap();
+        let time = |path: PathBuf| path.metadata().unwrap().modified().unwrap();
+        assert_eq!(files.map(|(name, _)| time(copy.join(name))), [1, 2, 3].map(|nth| own(nth) - YEAR));
+        assert_eq!(time(date_mark(&[copy], &cache).unwrap()), own(2));
     }
 }

@@ -106,13 +106,16 @@ pub enum Choice {
     All,
     /// The pattern for `-test.run`.
     Go(String),
+    /// The package has listed nothing, perhaps since its `TestMain` hides its output. So it is one test.
+    GoPackage,
     /// The texts of its specs, each after the suite's description. Those of an `Ordered` container stay together.
     Ginkgo {
         description: String,
         specs: Vec<String>,
     },
     Ginkgo1,
-    Pytest,
+    /// The `PYTHONHASHSEED` of its listing. Parameters from a set are named by their places, which depend on that.
+    Pytest(u32),
     Cargo,
 }
 
@@ -121,9 +124,9 @@ impl Test {
     pub fn has_part(&self, case: &str) -> bool {
         match &self.choice {
             _ if case == self.id.name => false,
-            Choice::Argument | Choice::All | Choice::Go(_) => true,
+            Choice::Argument | Choice::All | Choice::Go(_) | Choice::GoPackage => true,
             Choice::Ginkgo { specs, .. } => specs.iter().any(|spec| spec == case),
-            Choice::Ginkgo1 | Choice::Pytest | Choice::Cargo => false,
+            Choice::Ginkgo1 | Choice::Pytest(_) | Choice::Cargo => false,
         }
     }
 }

@@ -24,3 +24,15 @@ fn a_suite_starts_once_the_services_are_healthy_and_reaches_their_published_port
     test(&["c.yaml", "--", "sh", "-c", "busybox nc localhost 8000 && ! busybox nc localhost 8003"]).exits(0);
     assert_eq!(scratch.stdout("c", "suite"), "1\n");
 }
+
+#[test]
+fn a_suite_waits_for_a_health_check_that_only_the_image_has() {
+    let scratch = Scratch::new();
+    let mut db = service("sleep 30; touch /up; while :; do echo up | nc -l -p 7000; done", json!({}));
+    db["image"] = json!("checked:1");
+    let check = json!({"Test": ["CMD-SHELL", "test -e /up"], "Interval": 4_000_000_000u64, "Retries": 20});
+    scratch.compose(json!({"services": {"db": db, "other": service("sleep 9999", json!({}))}}));
+    scratch.save_image("checked:1", ":", json!({"Healthcheck": check})).write(".gitignore", ".*");
+    scratch.lockstep(&["test", "c.yaml", "--images", "images", "--", "busybox", "nc", "db", "7000"]).exits(0);
+    assert_eq!(scratch.stdout("c", "test"), "up\n");
+}

@@ -92,10 +92,10 @@ pub(super) fn default_fork_at(file: &EpisodeFile) -> Option<ForkAt> {
 fn beside(services: &[Member], name: &str) -> Service {
     let is_job =
         |name: &String| services.iter().flat_map(Member::dependencies).any(|it| it == (name, &Readiness::Completed));
-    let readiness = |member: &Member| match member.service.as_ref().and_then(|it| it.health_check.command()) {
-        _ if is_job(&member.name) => Readiness::Completed,
-        Some(_) => Readiness::Healthy,
-        None => Readiness::Started,
+    let readiness = |member: &Member| if is_job(&member.name) { Readiness::Completed } else { Readiness::Healthy };
+    // Only its host knows whether its image has a check. If that has none, an optional wait ends as it starts.
+    let may_lack_check = |member: &&Member| {
+        !is_job(&member.name) && member.service.as_ref().and_then(|it| it.health_check.command()).is_none()
     };
     let all = Vec::from_iter(services.iter().flat_map(Member::networks));
     let join = |other: &&Attachment| {
@@ -108,6 +108,7 @@ fn beside(services: &[Member], name: &str) -> Service {
     let awaited = services.iter().filter(|member| !member.verdict);
     Service {
         networks: networks.into_values().filter_map(join).collect(),
+        optional_dependencies: awaited.clone().filter(may_lack_check).map(|member| member.name.clone()).collect(),
         depends_on: awaited.map(|member| (member.name.clone(), readiness(member))).collect(),
         replaces_entrypoint: true,
         ..Service::default()

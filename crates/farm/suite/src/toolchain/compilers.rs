@@ -37,7 +37,7 @@ impl Toolchain<'_> {
         self.supplier.lasting.get(&key, |folder| fs::create_dir(folder))
     }
 
-    fn set(&mut self, variables: &[(&str, &str)]) {
+    pub(super) fn set(&mut self, variables: &[(&str, &str)]) {
         for (name, value) in variables {
             self.member.env.entry((*name).into()).or_insert((*value).into());
         }

@@ -5,7 +5,7 @@
 mod compilers;
 mod python;
 
-use crate::{Supplier, cache::about, give, given};
+use crate::{Supplier, cache::about, give, given, staging::Times};
 use itertools::Itertools;
 use lockstep_episode::{DEFAULT_PATH, Member};
 use lockstep_suite_plan::{PROGRAM, Plan};
@@ -27,7 +27,7 @@ const LACKING_FOLDER: &str = "/lockstep/lacking";
 const CLUSTERS_FOLDER: &str = "/usr/local/bin";
 
 /// Whether every member has it from its host.
-fn is_system(path: &Path) -> bool {
+pub fn is_system(path: &Path) -> bool {
     let has = |path: &Path| ["/usr", "/bin", "/sbin", "/lib", "/lib64"].iter().any(|top| path.starts_with(top));
     has(path) && path.canonicalize().is_ok_and(|real| has(&real))
 }
@@ -123,6 +123,7 @@ impl Toolchain<'_> {
         let real_folder = match file.to_str().unwrap_or_default() {
             "go" => self.add_go(path)?,
             "cargo" | "rustc" => self.add_rust(&home.join("cargo"))?,
+            "uv" => return self.add_uv_project(path).and_then(|()| self.add_alone(name, path, is_named)),
             file if python::is_name(file) => self.add_python(path)?,
             // The shims of pyenv are no scripts of Python.
             _ if home.ends_with("shims") && sibling.exists() => self.add_python(&sibling)?,
@@ -144,7 +145,7 @@ impl Toolchain<'_> {
         if self.has(path) || is_system(path) && !is_named {
             return Ok(());
         }
-        let copy = self.supplier.stage(&path.canonicalize()?, false)?;
+        let copy = self.supplier.stage(&path.canonicalize()?, false, Times::Fixed)?;
         give(self.member, if name.contains('/') { path.to_owned() } else { Path::new(TOOLS_FOLDER).join(name) }, copy)
     }
 

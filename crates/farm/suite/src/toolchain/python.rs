@@ -1,7 +1,7 @@
 //! A Python, with its virtual environment and the other folders that it imports from.
 
 use super::{Toolchain, is_system};
-use crate::{give, outside};
+use crate::{give, outside, staging::Times};
 use serde::Deserialize;
 use std::{
     io,
@@ -13,6 +13,7 @@ base, real = getattr(sys, 'base_prefix', sys.prefix), os.path.realpath(sys.execu
 homes = [base, os.path.dirname(os.path.dirname(real)), os.path.dirname(getattr(sys, '_home', None) or os.path.dirname(real))]
 finders = [it for name, it in list(sys.modules.items()) if name.startswith('__editable__')]
 editable = [path for it in finders for path in getattr(it, 'MAPPING', {}).values()]
+editable += [path + '.py' for path in editable]
 print(json.dumps({'real': real, 'prefix': sys.prefix, 'homes': homes, 'imports': sys.path[1:] + editable,
     'user_base': site.USER_BASE, 'user_site': site.USER_SITE}))";
 
@@ -33,6 +34,18 @@ pub fn is_name(name: &str) -> bool {
 }
 
 impl Toolchain<'_> {
+    /// `uv run` brings the project's environment up to date, which needs the internet. So that is done here.
+    pub(super) fn add_uv_project(&mut self, uv: &Path) -> io::Result<()> {
+        if self.folder.join("pyproject.toml").exists() {
+            let question = ["run", "python", "-c", "import sys; print(sys.executable)"];
+            let python = outside::ask(&mut outside::command(uv, self.folder, &question))?;
+            let folder = self.add_python(python.lines().last().unwrap_or_default().as_ref())?;
+            let environment = folder.parent().unwrap_or(&folder).display().to_string();
+            self.set(&[("UV_NO_SYNC", "1"), ("UV_PROJECT_ENVIRONMENT", &environment)]);
+        }
+        Ok(())
+    }
+
     /// Gives the folder of its programs.
     pub(super) fn add_python(&mut self, program: &Path) -> io::Result<PathBuf> {
         // The member does not get the shell's variables, such as `PYTHONPATH`.
@@ -49,7 +62,7 @@ impl Toolchain<'_> {
         // These are other projects of the user's, which were installed for editing.
         for project in imports.iter().filter(is_outside) {
             if !self.has(project) {
-                give(self.member, project, self.supplier.stage(&project.canonicalize()?, true)?)?;
+                give(self.member, project, self.supplier.stage(&project.canonicalize()?, true, Times::Fixed)?)?;
             }
         }
         if let Some(base) = user_base.filter(|_| user_site.is_some()) {

@@ -88,6 +88,12 @@ pub fn list(program: &Program, contents: &[u8]) -> Result<Listed> {
             patterns.entry(name.clone()).or_default().push(format!("^{name}${below}"));
         }
     }
+    if patterns.is_empty()
+        && !program.name.is_empty()
+        && (run.is_empty() && skip.is_empty() || matching("")?.is_empty())
+    {
+        return Ok(vec![(program.name.clone(), Choice::GoPackage)]);
+    }
     Ok(patterns.into_iter().map(|(name, patterns)| (name, Choice::Go(patterns.join("|")))).collect())
 }
 
@@ -114,10 +120,20 @@ pub fn run_package(program: &Program) -> Result<i32> {
 pub fn run(program: &Program, name: &str, pattern: &str) -> Result<Ended> {
     let flag = format!("-test.run={pattern}");
     let (code, lines) = run_with(program, [vec![&*flag], take_flag(arguments(program), "test.run").0].concat())?;
-    let has = |result: &str| lines.iter().any(|line| line.contains(&format!("\x16--- {result}: {name} (")));
+    ended(code, &lines, &format!("{name} ("), false)
+}
+
+/// It has passed only if it names a test that has.
+pub fn run_unlisted(program: &Program) -> Result<Ended> {
+    let (code, lines) = run_with(program, arguments(program).collect())?;
+    ended(code, &lines, "", true)
+}
+
+fn ended(code: i32, lines: &[String], name_start: &str, may_run_nothing: bool) -> Result<Ended> {
+    let has = |result: &str| lines.iter().any(|line| line.contains(&format!("\x16--- {result}: {name_start}")));
     // A `TestMain` that calls `os.Exit(0)` hides failures from the exit code.
     let code = if has("FAIL") { 1 } else { code };
-    Ended::unless_failed(code, || Ok(Ended::of(has("PASS"), has("SKIP"))))
+    Ended::unless_failed(code, || Ok(Ended::of(has("PASS"), may_run_nothing || has("SKIP"))))
 }
 
 #[cfg(test)]

@@ -37,8 +37,8 @@ class Answering:
 
 class Listing(Answering):
     def pytest_collectreport(self, report: pytest.CollectReport) -> None:
-        """A module that is skipped as a whole is one test in pytest's report."""
-        if report.skipped:
+        """A module that is skipped as a whole, or cannot be imported, is one test in pytest's report."""
+        if not report.passed:
             self.words.append(report.nodeid)
 
     @pytest.hookimpl(tryfirst=True)
@@ -66,8 +66,8 @@ class OneTest(Answering):
         items[:] = [item for item in items if item.nodeid == self.name]
 
     def pytest_collectreport(self, report: pytest.CollectReport) -> None:
-        if report.skipped and report.nodeid == self.name:
-            self.words.append("skipped")
+        if report.failed or report.skipped and report.nodeid == self.name:
+            self.words.append(report.outcome)
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         is_subtest = hasattr(report, "context")

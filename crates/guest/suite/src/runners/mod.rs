@@ -116,9 +116,10 @@ impl<'a> Suite<'a> {
                 Ended::unless_failed(process::run(&mut command(program, arguments(program)))?, || Ok(Ended::Passed))
             }
             Choice::Go(pattern) => go::run(program, name, pattern),
+            Choice::GoPackage => go::run_unlisted(program),
             Choice::Ginkgo { description, specs } => ginkgo::run(program, description, specs),
             Choice::Ginkgo1 => ginkgo::run_1(program, name),
-            Choice::Pytest => pytest::run(program, name),
+            Choice::Pytest(hash_seed) => pytest::run(program, name, *hash_seed),
             Choice::Cargo => cargo::run(program, name),
         }
     }

@@ -4,7 +4,12 @@ use super::{Ended, Listed};
 use crate::process::{self, arguments, command};
 use anyhow::{Context, Result, ensure};
 use lockstep_suite_plan::{Choice, Program, RESULTS_FOLDER};
-use std::{env, fs, path::Path, process::Command};
+use std::{
+    env, fs,
+    hash::{BuildHasher, RandomState},
+    path::Path,
+    process::Command,
+};
 
 const PLUGIN_FOLDER: &str = "/lockstep/pytest";
 /// The plugin adds a line for each session.
@@ -12,7 +17,8 @@ const ANSWER: &str = "/lockstep/pytest/answer.jsonl";
 
 pub fn is_command(words: &[String]) -> bool {
     let is_pytest = |word: &String| ["pytest", "py.test"].iter().any(|name| Path::new(word).ends_with(name));
-    is_pytest(&words[0]) || words.windows(2).any(|pair| pair[0] == "-m" && pair[1] == "pytest")
+    let is_under_uv = words.starts_with(&["uv", "run"].map(String::from)) && words.iter().any(is_pytest);
+    is_pytest(&words[0]) || is_under_uv || words.windows(2).any(|pair| pair[0] == "-m" && pair[1] == "pytest")
 }
 
 fn put_first(command: &mut Command, variable: &str, value: &str, separator: &str) {
@@ -32,7 +38,10 @@ pub fn run_whole(program: &Program) -> Result<i32> {
 }
 
 /// Gives the exit code, and the words of each session that ended.
-fn ask(mut command: Command) -> Result<(i32, Vec<Vec<String>>)> {
+fn ask(mut command: Command, hash_seed: u32) -> Result<(i32, Vec<Vec<String>>)> {
+    if !env::var("PYTHONHASHSEED").is_ok_and(|own| own.parse::<u32>().is_ok()) {
+        command.env("PYTHONHASHSEED", hash_seed.to_string());
+    }
     fs::create_dir_all(PLUGIN_FOLDER)?;
     fs::write(Path::new(PLUGIN_FOLDER).join("lockstep_one_test.py"), include_str!("lockstep_one_test.py"))?;
     fs::write(ANSWER, "")?;
@@ -43,16 +52,17 @@ fn ask(mut command: Command) -> Result<(i32, Vec<Vec<String>>)> {
 }
 
 pub fn list(program: &Program) -> Result<Listed> {
-    let (code, mut sessions) = ask(command(program, arguments(program)))?;
+    let hash_seed = RandomState::new().hash_one(()) as u32;
+    let (code, mut sessions) = ask(command(program, arguments(program)), hash_seed)?;
     ensure!(code == 0, "`{}` exited with {code} as it listed the tests", program.words[0]);
     ensure!(sessions.len() < 2, "`{}` runs pytest more than once", program.words[0]);
-    Ok(sessions.pop().context("pytest never ran")?.into_iter().map(|name| (name, Choice::Pytest)).collect())
+    Ok(sessions.pop().context("pytest never ran")?.into_iter().map(|name| (name, Choice::Pytest(hash_seed))).collect())
 }
 
-pub fn run(program: &Program, name: &str) -> Result<Ended> {
+pub fn run(program: &Program, name: &str, hash_seed: u32) -> Result<Ended> {
     let mut command = with_junit(program);
     command.env("LOCKSTEP_PYTEST_TEST", name);
-    let (code, sessions) = ask(command)?;
+    let (code, sessions) = ask(command, hash_seed)?;
     let has = |outcome: &str| sessions.iter().flatten().any(|it| it == outcome);
     // A script around pytest may lose its exit code.
     let code = if has("failed") { 1 } else { code };
