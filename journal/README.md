@@ -249,6 +249,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Second readings of the crates' moves and of the last bugs' tests](second-readings-of-moves-and-last-bugs.md)
 - [Second readings of the tests of histories](second-readings-of-histories.md)
 - [Second readings of the tests of suites](second-readings-of-suites.md)
+- [Second readings of the tests of stages](second-readings-of-stages.md)
 - [How the outside check knows that a branch is untried](untried-in-the-check.md)
 - [Tests on a starved machine](tests-on-a-starved-machine.md)
 - [The tests that went with etcd](tests-that-went-with-etcd.md)
