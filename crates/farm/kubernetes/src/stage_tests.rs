@@ -75,3 +75,33 @@ async fn an_edit_of_any_input_leaves_just_the_stages_before_it() {
         before = after;
     }
 }
+
+#[tokio::test]
+async fn a_step_has_what_its_links_lead_to_and_notices_an_edit_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().canonicalize().unwrap().join("project").join(name);
+    let write = |name: &str, text: &str| {
+        fs::create_dir_all(path(name).parent().unwrap()).and_then(|()| fs::write(path(name), text)).unwrap();
+    };
+    let targets = [(1, "common/crd.yaml"), (2, "config/a.yaml"), (2, "deep.yaml"), (4, "hack/seed.sh")];
+    let names = FILES.iter().chain(&targets).map(|(_, name)| name);
+    names.filter(|name| **name != "seed.sh").for_each(|name| write(name, "name: shop\n"));
+    let links = [
+        ("crds/b.yaml", "../common/crd.yaml"),
+        ("crds/nowhere", "../nothing"),
+        ("chart/crds", "../config"),
+        ("config/b.yaml", "../deep.yaml"),
+        ("config/up", ".."),
+        ("seed.sh", "hack/seed.sh"),
+    ];
+    links.iter().for_each(|(link, text)| std::os::unix::fs::symlink(text, path(link)).unwrap());
+    let mut before = stages(folder.path(), [0; 6]).await;
+    for (left, name) in targets.into_iter().chain([(5, "test.sh")]) {
+        write(name, "edited");
+        let after = stages(folder.path(), [0; 6]).await;
+        assert!(before.iter().filter(|stage| after.contains(stage)).eq(&before[..left]), "{name}");
+        before = after;
+    }
+    let episode = Loader::new(Programs::OnTheFarm, &[]).with_kubernetes(expand).load(&path("e.toml")).unwrap();
+    assert!(episode.members[2].machine(3).files.iter().any(|file| Path::new(&file.path) == path("seed.sh")));
+}

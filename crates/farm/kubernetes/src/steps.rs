@@ -8,6 +8,7 @@ use lockstep_node_plan::{Action, Step};
 use path_clean::PathClean;
 use serde::Deserialize;
 use std::{collections::BTreeMap, fs, path::Path};
+use walkdir::{DirEntry, WalkDir};
 
 pub fn text_of(path: &Path) -> Result<String, Invalid> {
     let refuse = || Invalid::new("kubernetes", format!("the path {} is not UTF-8", path.display()), "rename it");
@@ -24,6 +25,31 @@ impl Files {
         let path = text_of(source)?;
         self.0.insert(path.clone(), Source::Local(source.to_owned()));
         Ok(path)
+    }
+
+    /// For a path that leads to the source through links. Gives whether the member lacked it.
+    fn add_at(&mut self, path: &Path, source: &Path) -> Result<bool, Invalid> {
+        let is_new = !self.0.keys().any(|own| path.starts_with(own));
+        if is_new {
+            self.0.insert(text_of(path)?, Source::Local(source.to_owned()));
+        }
+        Ok(is_new)
+    }
+
+    /// Adds what the links in a folder lead to, if that is `wanted`, and so on. The member has the folder at `path`.
+    fn follow_links(&mut self, path: &Path, source: &Path, wanted: fn(&Path) -> bool) -> Result<(), Invalid> {
+        let entries = WalkDir::new(source).min_depth(1).sort_by_file_name().into_iter().flatten();
+        for link in entries.filter(DirEntry::path_is_symlink).map(DirEntry::into_path) {
+            // One that leads nowhere does so in the member too.
+            let (Ok(text), Ok(real)) = (link.read_link(), link.canonicalize()) else { continue };
+            let below = link.strip_prefix(source).expect("the walk began there");
+            let target = path.join(below).with_file_name("").join(text).clean();
+            // Helm could not follow one that leads back to itself either.
+            if wanted(&real) && !link.starts_with(&real) && self.add_at(&target, &real)? {
+                self.follow_links(&target, &real, wanted)?;
+            }
+        }
+        Ok(())
     }
 
     fn into_entries(self) -> impl Iterator<Item = GuestFile> {
@@ -78,7 +104,7 @@ fn lay_out_step(step: &InstallStep, test: &Member, tests_files: &Files) -> Resul
         (files, machine.files) = (tests_files.clone(), test.files.clone());
         machine.working_dir = Some(files.add(&step.folder)?);
     }
-    step.inputs.iter().try_for_each(|input| files.add(input).map(drop))?;
+    step.inputs.iter().try_for_each(|(_, real)| files.add(real).map(drop))?;
     let shown = |path: &Path| path.strip_prefix(&step.folder).unwrap_or(path).display().to_string();
     let (namespace, waits) = (step.namespace.clone(), step.waits);
     let (title, action) = match &step.action {
@@ -98,6 +124,15 @@ fn lay_out_step(step: &InstallStep, test: &Member, tests_files: &Files) -> Resul
             (format!("run {}", words.join(" ").lines().next().unwrap_or_default()), Action::Run(words.clone()))
         }
     };
+    for (written, real) in &step.inputs {
+        files.add_at(&step.folder.join(written).clean(), real)?;
+    }
+    // Helm follows all links, and kubectl those to files.
+    match &step.action {
+        InstallAction::Helm { chart, .. } => files.follow_links(chart, chart, |_| true)?,
+        InstallAction::Apply(path) if !may_read_anything => files.follow_links(path, path, Path::is_file)?,
+        _ => {}
+    }
     machine.files.splice(..0, files.into_entries());
     Ok((lockstep_episode::Step { machine, is_kept }, Step { title, folder: text_of(&step.folder)?, action }))
 }

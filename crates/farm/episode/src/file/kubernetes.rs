@@ -167,7 +167,8 @@ pub struct InstallStep {
     pub action: InstallAction,
     /// That of the file which has the step.
     pub folder: PathBuf,
-    pub inputs: Vec<PathBuf>,
+    /// Each as it is written, and its real path.
+    pub inputs: Vec<(PathBuf, PathBuf)>,
     pub namespace: Option<String>,
     pub waits: bool,
 }
@@ -304,10 +305,11 @@ impl Reading<'_> {
         if let Some((key, _)) = given.iter().find(|(key, is_given)| *is_given && !takes.contains(key)) {
             return Err(refuse(&format!("`{key}` has no effect in this step"), "remove it"));
         }
+        let input = |path: &At<PathBuf>| Ok((fill(&path.to_string_lossy().into())?.into(), self.path(path)?));
         Ok(InstallStep {
             action,
             folder: self.folder(step)?,
-            inputs: self.paths(&step.inputs)?,
+            inputs: step.inputs.iter().map(input).collect::<Result<_, Problem>>()?,
             namespace: step.namespace.as_ref().map(fill).transpose()?,
             waits: step.wait.unwrap_or(true),
         })
