@@ -57,3 +57,27 @@ The check of power losses failed at its first try, by its own fault. Debian's st
 - Each node that pulls an image still keeps its own copy. Giving nodes the unpacked image as `files` would make an edit of it cost a boot, so they need files that come after their boot.
 - A result has `kubectl` and `helm` both in the nodes' image and as files, which is 130 MB of 370.
 - A temporary farm unpacks the nodes' image only once if its folder is on the file system of the user's cache, and otherwise at each run.
+
+## What a tester found
+
+No edit gave a stale cluster. Four other things were wrong, and are mended:
+
+- [A stage past the limit served](bugs/a-stage-past-the-limit.md), and that run's replay hung.
+- [Another member's `setup_complete`](bugs/set-up-was-complete-before-the-install.md) began the faults during the install.
+- [A trunk kept an earlier test's declared assertions](bugs/a-kept-trunk-had-an-old-tests-assertions.md).
+- [Steps lacked what links lead to](bugs/install-steps-lacked-what-links-lead-to.md).
+
+The keys were broken on purpose in three ways. With no variables or no files of steps in them, both seeded tests fail. With no other members, the end-to-end one does, and so does the table in `stages.rs`.
+
+These held, once each:
+
+| trial | result |
+|---|---|
+| A caller's `exec`, a restart of a node, and a restart or wipe of a step's machine, all before the last stage | The next `run` has no trace of any |
+| `save`, `fork` and `drain` while a step runs, and a drain between two steps | Each goes on and passes |
+| A step that asks for faults | Its stage serves, and replays |
+| A system file that only a finished step had read is made, edited at the same size, given a neighbour, or removed | That step runs again, from the boot's stage |
+| A cache that 59f76a03 and this build use in turn | Each takes only its own trunks |
+| Kubernetes with four steps on a farm of three agents | 37 s from cold. An edit behind a link took effect in 2.8 s, and one of `pass_env` and a chart in 4.4 s. That run replays exactly with an empty cache |
+
+Teams' keys, images under one tag, built images, toolchains, a kind file's mounts and the rule on certificates were only read. A URL is fetched once, as the manual says, so its stages do not notice a change on its server.

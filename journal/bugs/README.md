@@ -6,6 +6,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 |---|---|---|
 | [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | mended |
 | [a-suite-lacked-its-environment-or-began-early](a-suite-lacked-its-environment-or-began-early.md) | A suite lacked its environment, or began too early | mended |
+| [a-kept-trunk-had-an-old-tests-assertions](a-kept-trunk-had-an-old-tests-assertions.md) | A kept trunk listed the assertions of an earlier episode's test | mended |
+| [a-stage-past-the-limit](a-stage-past-the-limit.md) | A run started from a stage that lay past its limit | mended |
 | [abandoned-backup-replaces-a-batch-of-the-same-name](abandoned-backup-replaces-a-batch-of-the-same-name.md) | A backup of a history that was given up replaced a batch of the same name | mended |
 | [abandoned-backup-replaces-the-upgraded-log](abandoned-backup-replaces-the-upgraded-log.md) | A backup of a history that was given up replaced an upgrade's log | mended |
 | [abandoned-order-undoes-a-later-one](abandoned-order-undoes-a-later-one.md) | An order whose caller had gone could undo a later one | mended |
@@ -482,6 +484,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [inheriting-mutex-is-not-handed-over](inheriting-mutex-is-not-handed-over.md) | A priority-inheriting mutex was not handed over | mended |
 | [init-job-excuses-a-dead-server](init-job-excuses-a-dead-server.md) | An init job excused a server that died at once | mended |
 | [inotify-misses-a-write-that-keeps-its-time](inotify-misses-a-write-that-keeps-its-time.md) | `inotify` missed a write that kept its time | mended |
+| [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | mended |
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
 | [interrupted-collect-mixes-runs-results](interrupted-collect-mixes-runs-results.md) | An interrupted `collect` mixed two runs' results | mended |
 | [interrupted-fork-keeps-its-copies](interrupted-fork-keeps-its-copies.md) | A caller that hung up while the store stalled left its clusters behind | mended |
@@ -1107,6 +1110,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | mended |
 | [service-that-needs-the-tests-fails-after-their-pass](service-that-needs-the-tests-fails-after-their-pass.md) | A service that needs the tests fails the run after their pass | mended |
 | [services-have-no-reverse-names](services-have-no-reverse-names.md) | A service's address led back to no name | mended |
+| [set-up-was-complete-before-the-install](set-up-was-complete-before-the-install.md) | Another member's `setup_complete` began the faults during the install | mended |
 | [setup-wait-awaits-a-spare-that-is-kept-off](setup-wait-awaits-a-spare-that-is-kept-off.md) | `setup_wait` awaits a spare that is kept off | mended |
 | [shared-boot-keeps-another-episodes-start-time](shared-boot-keeps-another-episodes-start-time.md) | Episodes that shared a boot were judged by the first one's `start` | mended |
 | [shared-code-reads-the-hosts-counter](shared-code-reads-the-hosts-counter.md) | Code written into a shared, executable mapping read the host's counter | mended |

@@ -213,3 +213,55 @@ fn a_search_starts_from_the_stages_and_its_finding_is_shrunk_replayed_and_retrie
         scratch.lockstep(&["retry", found, "episode.toml", "--runs", "3", "--set", code]).exits(exit);
     }
 }
+
+#[test]
+fn a_stage_past_the_limit_does_not_serve() {
+    let check = |scratch: &Scratch| {
+        Project::default().write(scratch, "");
+        run(scratch);
+        let boot = scratch.report("episode")["boot"].clone();
+        scratch.write("episode.toml", format!("limit = '6.5s'\n{}", scratch.read("episode.toml")));
+        scratch.lockstep(&["run", "episode.toml"]).exits(1);
+        assert_eq!(scratch.report("episode")["boot"], boot);
+        assert!(!scratch.stdout("episode", "test").contains("three"));
+        scratch.lockstep(&["replay", "out/episode", "--out", "again"]).exits(1);
+        assert_eq!(scratch.read("again/episode/test.stdout"), scratch.stdout("episode", "test"));
+    };
+    check(&Scratch::new());
+    check(&Farm::up(1));
+}
+
+#[test]
+fn neither_a_step_nor_another_member_completes_set_up() {
+    let (scratch, project) = (Scratch::new(), Project::default());
+    let command = Value::from(vec!["sh", "-c", COMPLETE]);
+    let more = format!(
+        "[[member.step]]\nmachine = {{ name = 'test', command = {command} }}
+        [[member]]\nname = 'db'\ncommand = {command}\n[[fault]]\nat = '1s'\nkill = 'node'\n"
+    );
+    project.write(&scratch, &more);
+    run(&scratch);
+    let record = scratch.record("episode");
+    let last_boot = record.events.iter().rfind(|event| event.kind == lockstep_record::EventKind::Boot).unwrap();
+    assert!(record.setup_ns.unwrap() > last_boot.at_ns);
+}
+
+#[test]
+fn a_stage_declares_no_assertions_of_machines_that_have_yet_to_boot() {
+    let (scratch, project, mut boots) = (Scratch::new(), Project::default(), Vec::new());
+    for message in ["old", "new"] {
+        project.write(
+            &scratch,
+            "[[member]]\nname = 'late'\nstart = '50m'\ncommand = ['true']\nfiles.'/late.py' = 'late.py'\n",
+        );
+        for path in ["one/f0", "late.py"] {
+            scratch.write(path, format!("from antithesis.assertions import *\nunreachable('{message} {path}')\n"));
+        }
+        scratch.shell("mv one/f0 one/f0.py; touch -d 2020-01-01 one/f0.py late.py");
+        assert!(scratch.lockstep(&["run", "episode.toml"]).exits(1).stdout.contains("before late had started"));
+        let declared = scratch.record("episode").assertions.into_iter().map(|it| it.message);
+        assert_eq!(Vec::from_iter(declared), ["late.py", "one/f0"].map(|path| format!("{message} {path}")));
+        boots.push(scratch.report("episode")["boot"].clone());
+    }
+    assert_eq!(boots[0], boots[1]);
+}

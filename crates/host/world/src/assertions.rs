@@ -235,6 +235,12 @@ impl Member {
     }
 }
 
+fn declare_in(table: &mut Vec<Assertion>, assertions: &[Assertion]) {
+    for assertion in assertions.iter().take((MAX_ASSERTIONS / 2).saturating_sub(table.len())) {
+        Assertion { message: clipped(&assertion.message).to_owned(), ..assertion.clone() }.add_to(table);
+    }
+}
+
 impl World {
     /// Takes a piece of what a thread wrote to the file of assertions.
     pub fn hear_assertions(&mut self, slot: usize, writer: Writer, at_ns: u64, bytes: &[u8]) -> Heard {
@@ -258,7 +264,8 @@ impl World {
                     {
                         pythons.insert(writer.process);
                     }
-                    if antithesis_setup.is_some_and(|setup| setup["status"] == "complete") && self.setup_ns().is_none()
+                    if antithesis_setup.is_some_and(|setup| setup["status"] == "complete")
+                        && self.may_complete_setup(slot)
                     {
                         heard.news.extend(self.spread_news(slot, at_ns, lockstep_device::service::News::SetupComplete));
                     }
@@ -299,11 +306,15 @@ impl World {
     }
 
     /// Lists assertions that no program has spoken of yet. Half of the room is left for those that are reached.
-    pub fn declare(&mut self, assertions: &[Assertion]) {
-        for assertion in assertions.iter().take((MAX_ASSERTIONS / 2).saturating_sub(self.assertions.len())) {
-            Assertion { message: clipped(&assertion.message).to_owned(), ..assertion.clone() }
-                .add_to(&mut self.assertions);
-        }
+    pub(super) fn declare(&mut self, assertions: &[Assertion]) {
+        declare_in(&mut self.assertions, assertions);
+    }
+
+    /// With those of the machines that have not booted.
+    pub fn all_assertions(&self) -> Vec<Assertion> {
+        let mut all = self.assertions.clone();
+        self.members.iter().for_each(|member| declare_in(&mut all, &member.declared));
+        all
     }
 
     /// A process that wrote to the file of assertions has ended.

@@ -46,6 +46,7 @@ impl World {
             size_of_val(it)
                 + notices
                 + it.inbox.bytes()
+                + it.declared.iter().map(assertion).sum::<usize>()
                 + it.assertion_lines.unfinished_bytes()
                 + it.coverage.heap_bytes()
         };

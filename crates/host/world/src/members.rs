@@ -7,7 +7,7 @@ use crate::{Activity, Inbox, Trouble};
 use lockstep_api::MemberState;
 use lockstep_device::{BASE_LATENCY_NS, Boot, Date, NEVER, Route, ToGuest, sdk};
 use lockstep_episode::{Action, Computing, DEFAULT_PATH, Warp};
-use lockstep_record::{Cause, EventKind, IdleFault, MemberRecord, Notice};
+use lockstep_record::{Assertion, Cause, EventKind, IdleFault, MemberRecord, Notice};
 use serde::{Deserialize, Serialize};
 
 const MAX_NOTICES: usize = 100;
@@ -47,6 +47,8 @@ pub struct Member {
     pub activity: Activity,
     pub unfinished_faults: UnfinishedFaults,
     pub(super) assertion_lines: AssertionLines,
+    /// The assertions in the files of a machine that has yet to boot. A continuation may give it other files.
+    pub declared: Vec<Assertion>,
 }
 
 impl Member {
@@ -68,6 +70,7 @@ impl Member {
             activity: Activity::default(),
             unfinished_faults: UnfinishedFaults::default(),
             assertion_lines: AssertionLines::default(),
+            declared: Vec::new(),
         }
     }
 
@@ -257,6 +260,8 @@ impl World {
             let text = format!("its SDKs' assertions do not count, since it sets {}", sdk::OUTPUT_VARIABLE);
             self.members[slot].add_notice(at_ns, &text);
         }
+        let declared = std::mem::take(&mut self.members[slot].declared);
+        self.declare(&declared);
         self.send_draw_keys(slot, at_ns);
         let (boot, member) = (self.boot_of(slot, at_ns), &mut self.members[slot]);
         member.record.exit_code.take_if(|code| *code != 0 || !boot.service.is_held);

@@ -23,6 +23,13 @@ impl World {
         self.life(member).steps_done() < self.plan.episode.members[usize::from(member)].steps.len()
     }
 
+    /// Where a member has stages, only its own command knows that all its steps are done.
+    pub(super) fn may_complete_setup(&self, slot: usize) -> bool {
+        let member = self.members[slot].record.index;
+        let is_last = |staged| staged == usize::from(member) && !self.is_in_step(member);
+        self.setup_ns().is_none() && self.plan.episode.staged_member().is_none_or(is_last)
+    }
+
     /// The time of the stage that has so many steps behind it, from the end of the last of those until the next boot.
     pub fn stage_ns(&self, steps: u16) -> Option<u64> {
         let life = &self.lives[self.plan.episode.staged_member()?];

@@ -120,8 +120,13 @@ impl State {
         &mut self,
         key: PrefixKey,
         (branches, earliest_ns): (u32, u64),
+        limit_ns: u64,
     ) -> Option<(Arc<Paused>, Arc<Boot>, Duration)> {
-        let serves = |it: &&Trunk| it.key == key && it.boot.left() >= branches && it.boot.epoch_ns >= earliest_ns;
+        // No key has the limit, or the time of a stage.
+        let is_in_time = |it: &Trunk| matches!(*it.paused.part.state().borrow(), crate::State::Paused { clock_ns } if clock_ns < limit_ns);
+        let serves = |it: &&Trunk| {
+            it.key == key && it.boot.left() >= branches && it.boot.epoch_ns >= earliest_ns && is_in_time(it)
+        };
         self.trunks.iter().find(serves).map(|trunk| (trunk.paused.clone(), trunk.boot.clone(), trunk.cost))
     }
 
@@ -209,7 +214,7 @@ impl Node {
         spec: &PartSpec,
     ) -> Option<(Part, Arc<Boot>, Duration)> {
         loop {
-            let (paused, boot, cost) = self.state.lock().find_trunk(key, wanted)?;
+            let (paused, boot, cost) = self.state.lock().find_trunk(key, wanted, spec.episode.limit_ns)?;
             let is_taken = boot.claim(&self.store, wanted.0).await;
             self.state.lock().note_use(&paused, is_taken);
             if is_taken {

@@ -49,14 +49,15 @@ pub(super) struct Restored {
 }
 
 impl Node {
-    /// From a trunk at a `fork_at` that has room for these branches, and did not boot before this date. It is no later than where a caller's cluster is to pause.
+    /// From a trunk at a `fork_at` that has room for these branches, and did not boot before this date. It is before the limit, and no later than where a caller's cluster is to pause.
     pub(super) async fn restore_prefix(
         &self,
         key: PrefixKey,
         (branches, earliest_ns): (u32, u64),
         spec: &PartSpec,
     ) -> Option<Restored> {
-        let until_ns = spec.until_ns.filter(|_| spec.steered).unwrap_or(u64::MAX);
+        let until_ns =
+            spec.until_ns.filter(|_| spec.steered).unwrap_or(u64::MAX).min(spec.episode.limit_ns.saturating_sub(1));
         let serves = |label: &Label| label.past.is_none() && label.epoch_ns >= earliest_ns && label.at_ns <= until_ns;
         self.restore_latest(key, branches, spec, serves).await
     }

@@ -190,7 +190,7 @@ impl Books {
 
     pub fn snapshot(&self) -> Record {
         let mut record = Record {
-            assertions: self.world.assertions.clone(),
+            assertions: self.world.all_assertions(),
             setup_ns: self.world.setup_ns(),
             quiet_ns: self.world.quiet_spells_ns().to_vec(),
             last_crash: self.world.last_crash(),

@@ -94,7 +94,7 @@ impl Turns {
         let in_files = self.slots[slot].files.iter().map(|tree| (&tree.survey, false));
         for (survey, is_in_base) in in_image.iter().map(|survey| (&**survey, true)).chain(in_files) {
             survey.hard_links.messages(is_in_base).for_each(|it| world.members[slot].inbox.push(0, &it));
-            world.declare(&survey.assertions);
+            world.members[slot].declared.extend_from_slice(&survey.assertions);
         }
         Ok(())
     }
