@@ -20,6 +20,7 @@ use itertools::Itertools;
 use lockstep_api::{Batch, ClusterId, ErrorKind, FailureGroup, Outcome, Report, Verdict, word};
 use lockstep_client::Client;
 use lockstep_episode::Episode;
+use lockstep_suite::forks::{self, Test};
 use std::{collections::HashSet, pin::pin, time::Duration};
 use tokio::sync::Notify;
 
@@ -164,8 +165,9 @@ impl Collection<'_> {
         let verdicts = self.client.verdicts(&self.batch.id, self.follow);
         let saver = Saver::new(self.client, self.destination, self.batch.episodes, self.batch.keep_warps);
         let plans = WholePlans::new(self.client, Some(&self.batch));
-        let mut saved =
-            pin!(verdicts.map(|verdict| self.take(verdict, &saver, &plans)).buffer_unordered(DOWNLOADS_AT_ONCE));
+        let tests = Vec::from_iter(self.episodes.iter().map(forks::tests_of_branches));
+        let take = |verdict| self.take(verdict, &saver, &plans).map_ok(|saved| saved.with_test(&tests));
+        let mut saved = pin!(verdicts.map(take).buffer_unordered(DOWNLOADS_AT_ONCE));
         let mut printed = Ok(());
         while let Some(Saved { finished, damage }) = saved.try_next().await? {
             printed = printed.and(progress.count(|| {
@@ -262,6 +264,18 @@ pub async fn one(
     damage.map_or(Ok(()), |why| summary.add_damaged(&why))?;
     summary.finish(&destination.out, &[], None)?;
     summary.unless_refused(outcome.into())
+}
+
+impl Saved {
+    /// A pass whose output was not fetched has no note of its test. `tests` has those of each episode's branches.
+    fn with_test(mut self, tests: &[Option<Vec<Test>>]) -> Self {
+        if let Some(((index, _, Some(branch)), finished @ Finished { test: None, .. })) = &mut self.finished
+            && finished.report.outcome == Outcome::Pass
+        {
+            finished.test = tests.get(*index as usize).and_then(|tests| tests.as_ref()?.get(*branch as usize)).cloned();
+        }
+        self
+    }
 }
 
 /// An episode whose results are on the farm.

@@ -119,6 +119,17 @@ fn each_listed_test_has_the_cluster_to_itself_and_its_own_verdict_and_replay() {
 }
 
 #[test]
+fn a_pass_has_its_tests_name_without_its_output() {
+    let scratch = Scratch::project("each = true\nlist = ['printf', 'b/1\\na 2\\n']\ncommand = ['true']", &[]);
+    let printed = scratch.test(&["--brief", "--json"]).exits(0).stdout;
+    let lines = printed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let names =
+        BTreeMap::from_iter(lines.map(|it| (it["name"].as_str().unwrap().to_owned(), it["test"]["name"].clone())));
+    assert_eq!(json!(names), json!({ "episode.a_2": "a 2", "episode.b_1": "b/1" }));
+    assert_eq!(scratch.outcomes("junit.xml"), outcomes([("a 2", "pass"), ("b/1", "pass")]));
+}
+
+#[test]
 fn a_listing_that_fails_or_is_empty_is_no_pass_and_nor_are_only_skipped_tests() {
     let cases = [
         ("echo a; exit 3", "exited with 3 as it listed"),

@@ -1,6 +1,6 @@
 //! A fork for each test. One run lists the tests inside the cluster, and a second has a branch for each.
 
-use crate::{copies_in, give, set_job};
+use crate::{copies_in, give, given, set_job};
 use lockstep_episode::{Branch, Episode, Member, limits::MAX_NAME_BYTES};
 use lockstep_suite_plan::{BRANCHES_PATH, JOB_VARIABLE, Job, LISTED_PATH, PLAN_VARIABLE, Plan, STARTED_PATH, TestName};
 pub use lockstep_suite_plan::{SKIPPED, Test};
@@ -46,6 +46,13 @@ fn read_result<T: DeserializeOwned>(folder: &Path, path: &str) -> Option<T> {
 /// The one test that ran, by a run's folder of results.
 pub fn test_of(folder: &Path) -> Option<Test> {
     read_result(folder, STARTED_PATH)
+}
+
+/// The test of each of its branches, if [`add`] has given it those.
+pub fn tests_of_branches(episode: &Episode) -> Option<Vec<Test>> {
+    let path = episode.members.iter().find_map(|member| given(member, BRANCHES_PATH.as_ref()))?;
+    let mut table: BTreeMap<String, Test> = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
+    episode.branches.iter().map(|branch| table.remove(&branch.name)).collect()
 }
 
 /// Has each run of an episode run this test, whatever its branch is called.
