@@ -75,6 +75,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [bridge-mode-joins-the-projects-network](bridge-mode-joins-the-projects-network.md) | `network_mode: bridge` put a service on the project's network | mended |
 | [brief-collect-deletes-a-whole-copy-of-the-same-run](brief-collect-deletes-a-whole-copy-of-the-same-run.md) | `collect --brief` deleted a whole copy of the same run | mended |
 | [brief-cut-between-agents-loses-episodes](brief-cut-between-agents-loses-episodes.md) | A cut of 3 s between agents failed the whole queue of spread episodes | mended |
+| [brief-pass-has-no-tests-name](brief-pass-has-no-tests-name.md) | With `--brief`, a test that passed had no name | mended |
 | [briefly-held-lock-looks-always-held](briefly-held-lock-looks-always-held.md) | A lock that was held briefly looked always held (narrowed) | open |
 | [broken-assertion-in-sdk-jsonl-passes](broken-assertion-in-sdk-jsonl-passes.md) | A false assertion in an `sdk.jsonl` of another folder passed | mended |
 | [broken-assertions-fill-the-leaders-memory](broken-assertions-fill-the-leaders-memory.md) | Broken assertions filled the leader's memory | mended |
@@ -195,6 +196,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [ctrl-c-of-hold-leaves-its-commands-children](ctrl-c-of-hold-leaves-its-commands-children.md) | Ctrl-C or Ctrl-\ of `hold` left its command's children running | mended |
 | [cut-at-the-end-hangs-episode-for-ever](cut-at-the-end-hangs-episode-for-ever.md) | A cut between agents as an episode ended hung it for ever | mended |
 | [cut-download-looks-whole-behind-nginx](cut-download-looks-whole-behind-nginx.md) | A cut download looked whole behind nginx | mended |
+| [cut-first-boot-loses-a-nodes-mounts](cut-first-boot-loses-a-nodes-mounts.md) | A first boot that was cut short lost a node's mounts | mended |
 | [cut-link-defeats-real-limit-and-cancel](cut-link-defeats-real-limit-and-cancel.md) | While a link between agents was cut, neither `real_limit` nor `cancel` ended an episode | mended |
 | [cut-off-controller-with-a-local-caller-loses-every-cluster](cut-off-controller-with-a-local-caller-loses-every-cluster.md) | A controller that was cut off, but heard a caller, lost every cluster | mended |
 | [cut-off-leader-in-a-container-loses-every-other-host](cut-off-leader-in-a-container-loses-every-other-host.md) | A cut-off leader in a container loses every other host | mended |
@@ -766,6 +768,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [post-start-hooks-output-is-dropped](post-start-hooks-output-is-dropped.md) | A `post_start` hook's output was dropped | mended |
 | [post-start-runs-again-at-each-restart](post-start-runs-again-at-each-restart.md) | `post_start` hooks ran again at each restart | mended |
 | [power-loss-after-a-freeze-spares-a-shared-volume-and-passes](power-loss-after-a-freeze-spares-a-shared-volume-and-passes.md) | A power loss after a freeze spared a shared volume, and passed | mended |
+| [power-loss-in-an-upgrade-ends-the-control-plane](power-loss-in-an-upgrade-ends-the-control-plane.md) | A power loss in an upgrade ended the control plane for good | mended |
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
 | [power-loss-spares-a-partly-shared-folder](power-loss-spares-a-partly-shared-folder.md) | A power loss spares a folder of which another service mounts a part | open |
 | [preemption-exhausts-host-mappings](preemption-exhausts-host-mappings.md) | Preemption used up the host's mappings | mended |
@@ -1391,6 +1394,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [wipe-that-spares-a-shared-volume-passes](wipe-that-spares-a-shared-volume-passes.md) | A `wipe` that spared a shared volume passed | mended |
 | [wipe-that-spares-a-tested-folder-passes](wipe-that-spares-a-tested-folder-passes.md) | A `wipe` passed that spared a folder which its service tests for | mended |
 | [wipe-that-spares-what-unlink-or-lseek-finds-passes](wipe-that-spares-what-unlink-or-lseek-finds-passes.md) | A wipe that spares what `unlink` or `lseek` finds passes | mended |
+| [wiped-control-plane-makes-a-second-cluster](wiped-control-plane-makes-a-second-cluster.md) | A wiped control plane made a second cluster while the late ones were cut off | mended |
 | [work-after-timers-is-free](work-after-timers-is-free.md) | Work after a timer was free | mended |
 | [work-between-spins-is-left-off-the-clock](work-between-spins-is-left-off-the-clock.md) | Work between two spins was left off the clock | mended |
 | [work-on-an-idle-cpu-makes-a-nice-timer-late](work-on-an-idle-cpu-makes-a-nice-timer-late.md) | Work on an idle CPU made a nice thread's timer late | mended |

@@ -140,3 +140,23 @@ fn a_late_node_pulls_through_a_mirror_and_is_upgraded() {
     let asked = scratch.stdout("nodes", "kind-registry");
     assert!(asked.contains("HEAD /v2/unlisted/manifests/1?ns=") && !asked.contains("/v2/listed/"), "{asked}");
 }
+
+#[test]
+fn a_wiped_control_plane_keeps_its_files_and_makes_no_second_cluster_while_a_late_one_is_silent() {
+    let scratch = Scratch::with_node_images();
+    let script = "on() { /run/lockstep/exec kind-control-plane \"$@\"; }
+        on test -e /etc/kubernetes/pki/ca.crt
+        echo 'wipe = \"kind-control-plane\"' > /run/lockstep/fault
+        until on test -e /run/containerd/containerd.sock; do sleep 1; done
+        on sync
+        echo 'restart = \"kind-control-plane\"' > /run/lockstep/fault
+        sleep 60
+        on test -s /var/lib/kubelet/config.json
+        on test ! -e /etc/kubernetes/pki/ca.crt";
+    let cluster = "control_planes = 2\nstart = { kind-control-plane2 = '30m' }
+        files = { '/var/lib/kubelet/config.json' = 'docker.json' }";
+    let episode = format!("guest_faults = true\ntest.command = ['sh', '-exc', {script:?}]\n[kubernetes]\n{cluster}");
+    let episode = episode + "\n[[fault]]\nat = '0s'\nkill = 'kind-control-plane2'\noptional = true";
+    scratch.write("project/docker.json", "{}");
+    scratch.write("project/episode.toml", episode).lockstep(&["run", "project/episode.toml", "--seed", "1"]).exits(0);
+}

@@ -1,11 +1,14 @@
 //! HAProxy in front of several control planes.
 
-use crate::programs;
+use crate::{credentials, programs};
 use anyhow::{Context, Result};
-use lockstep_node_plan::{API_PORT, Cluster};
-use std::os::unix::process::CommandExt;
+use lockstep_node_plan::{API_PORT, Cluster, PROGRAM};
+use std::{fs, os::unix::process::CommandExt, process::Command};
 
 const CONFIG: &str = "/run/haproxy.cfg";
+pub const WITNESS_FLAG: &str = "--witness";
+/// It is there once the cluster has been made.
+const SEEN: &str = "/var/lib/lockstep/seen";
 
 pub fn run(cluster: &Cluster) -> Result<()> {
     let servers = cluster.control_planes.iter().map(|address| format!("    server {address} {address}:{API_PORT}\n"));
@@ -24,5 +27,19 @@ listen api
         String::from_iter(servers)
     );
     programs::write(CONFIG, config)?;
+    if !cluster.late_control_planes.is_empty() && !fs::exists(SEEN)? {
+        Command::new(PROGRAM).arg(WITNESS_FLAG).spawn().context("cannot start the witness")?;
+    }
     Err(programs::command("haproxy", &["-db", "-f", CONFIG]).as_std_mut().exec()).context("cannot run `haproxy`")
+}
+
+/// Says that there is no cluster yet, until it has seen one. Only so can a blank control plane tell a late one that has yet to
+/// start from one that is cut off.
+pub async fn witness(cluster: &Cluster) -> Result<()> {
+    tokio::select! {
+        failed = credentials::serve(|| false) => failed?,
+        _ = credentials::fetch(cluster) => programs::write(SEEN, "")?,
+    }
+    rustix::fs::sync();
+    Ok(())
 }

@@ -63,6 +63,9 @@ async fn run() -> Result<i32> {
             evidence::collect(&cluster, &node, env::args().nth(2).context("name a folder")?.as_ref()).await?
         }
         Plan::Node(cluster, node) => node::run(&cluster, &node).await?,
+        Plan::Balancer(cluster) if env::args().nth(1).is_some_and(|flag| flag == balancer::WITNESS_FLAG) => {
+            balancer::witness(&cluster).await?
+        }
         Plan::Balancer(cluster) => gaps::declare().and_then(|()| balancer::run(&cluster))?,
         Plan::Registry(names) => registry::run(&names).await?,
         Plan::Test(cluster, test) => return test::run(&cluster, &test, Vec::from_iter(env::args_os().skip(1))).await,

@@ -1,6 +1,6 @@
 //! Making the cluster, or joining it, also in the place of a machine whose disk was wiped.
 
-use super::{images::tag_of, names, volumes};
+use super::{backups::BEFORE_JOINING, images::tag_of, names, volumes};
 use crate::{
     api::{self, PAUSE, unless_done},
     credentials::{self, Answer, Credentials},
@@ -26,19 +26,12 @@ pub async fn forget_all() -> Result<()> {
         {
             run(&mut command("umount", &["--lazy", point])).await?;
         }
-        let folders = [
-            "/var/lib/containerd",
-            "/run/containerd",
-            "/var/lib/kubelet",
-            "/var/lib/etcd",
-            "/etc/kubernetes/manifests",
-        ];
-        folders.into_iter().try_for_each(programs::remove_folder)?;
-        programs::remove_folder("/etc/kubernetes/pki")?;
-        for name in ["admin", "super-admin", "bootstrap-kubelet", "kubelet", "controller-manager", "scheduler"] {
-            let _ = fs::remove_file(format!("/etc/kubernetes/{name}.conf"));
-        }
+        ["/var/lib/containerd", "/run/containerd", "/var/lib/etcd"]
+            .into_iter()
+            .try_for_each(programs::remove_folder)?;
+        BEFORE_JOINING.restore().await?;
     }
+    BEFORE_JOINING.make().await?;
     Ok(fs::create_dir_all("/etc/kubernetes/manifests")?)
 }
 
@@ -58,19 +51,28 @@ pub async fn join(cluster: &Cluster, node: &Node) -> Result<()> {
         // It has the credentials of the last try, and there is none if that failed early.
         let _ = run(&mut command("busybox", &["killall", "-q", "kubelet"])).await;
         sleep(PAUSE * 5).await;
+        BEFORE_JOINING.unpack().await?;
     }
 }
 
-/// Gives a control plane to join, or none if this one is to make the cluster. It does so only if it is the first, and every other
-/// says that it is part of none, or is late and silent. etcd takes one new member at a time, so they join in their order.
+fn is_blank(answer: &Option<Answer>) -> bool {
+    matches!(answer, Some(Answer::Blank))
+}
+
+/// Whether it is known that no cluster is left. Each control plane must say so. For a late one that is silent, the balancer can.
+async fn is_unmade(cluster: &Cluster, answers: &[Option<Answer>]) -> bool {
+    let mut others = cluster.control_planes.iter().zip(answers).filter(|(_, answer)| !is_blank(answer));
+    others.clone().next().is_none()
+        || others.all(|(peer, answer)| answer.is_none() && cluster.late_control_planes.contains(peer))
+            && credentials::ask(&[cluster.api]).await.iter().all(is_blank)
+}
+
+/// Gives a control plane to join, or none if this one is to make the cluster, which only the first does.
+/// etcd takes one new member at a time, so they join in their order.
 async fn await_turn(cluster: &Cluster, place: usize) -> Option<(Ipv4Addr, Credentials)> {
-    let is_blank = |answer: &Option<Answer>| matches!(answer, Some(Answer::Blank));
     loop {
         let answers = credentials::ask(&cluster.control_planes).await;
-        let is_awaited = |(peer, answer): (&Ipv4Addr, &Option<Answer>)| {
-            !is_blank(answer) && (answer.is_some() || !cluster.late_control_planes.contains(peer))
-        };
-        if place == 0 && !cluster.control_planes.iter().zip(&answers).any(is_awaited) {
+        if place == 0 && is_unmade(cluster, &answers).await {
             return None;
         }
         if !answers[..place].iter().any(is_blank) {

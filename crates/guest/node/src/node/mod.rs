@@ -1,5 +1,6 @@
 //! One machine of the cluster: its daemons, its joining, and what it then keeps in order.
 
+mod backups;
 mod balancers;
 mod daemons;
 mod images;
@@ -70,6 +71,8 @@ async fn work(cluster: &Cluster, node: &Node) -> Result<()> {
     programs::link_as(UPGRADE)?;
     let new_pods = listen(plugin::SOCKET)?;
     let mut first_boot = None;
+    backups::BEFORE_UPGRADE.restore().await?;
+    backups::BEFORE_UPGRADE.discard().await?;
     if !has_joined() {
         // Neither containerd nor kubeadm flushes what it writes, so nothing of a boot that was cut short can be trusted.
         joining::forget_all().await?;

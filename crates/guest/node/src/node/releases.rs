@@ -2,6 +2,7 @@
 
 use super::{
     RUN,
+    backups::BEFORE_UPGRADE,
     images::{self, Release, SEPARATOR},
     joining::INIT_CONFIG,
 };
@@ -79,7 +80,10 @@ pub async fn upgrade() -> Result<()> {
     // That check runs /pause, which the cluster's own image of that name lacks.
     let apply = ["apply", &version, "--yes", "--ignore-preflight-errors", "CreateJob"];
     let mut kubeadm = command("kubeadm", &["upgrade"]);
-    run(kubeadm.args(if is_first { &apply[..] } else { &["node"] }).arg("--etcd-upgrade=false")).await?;
+    BEFORE_UPGRADE.make().await?;
+    let upgraded = run(kubeadm.args(if is_first { &apply[..] } else { &["node"] }).arg("--etcd-upgrade=false")).await;
+    BEFORE_UPGRADE.discard().await?;
+    upgraded?;
     ["kubectl", "kubelet"].into_iter().try_for_each(install)?;
     rustix::fs::sync();
     // It starts again by itself, and may be between two starts.
