@@ -15,6 +15,14 @@ kubectl wait pods --all --for condition=Ready --timeout 2m
 
 [ "$(server_version)" = v1.33.4 ]
 /run/lockstep/exec kind-worker /lockstep/upgrade 1.32.0 && exit 1
+# kubeadm has not flushed the API server's new manifest, which the power loss leaves empty.
+/run/lockstep/exec kind-control-plane /lockstep/upgrade 1.34.3 &
+until /run/lockstep/exec kind-control-plane grep -qs v1.34.3 /etc/kubernetes/manifests/kube-apiserver.yaml; do sleep 1; done
+sleep 5
+echo 'restart = "kind-control-plane", lose_unsynced = true' > /run/lockstep/fault
+wait $! && exit 1
+timeout 2m sh -c 'until kubectl get --raw /readyz; do sleep 1; done'
+kubectl wait nodes --all --for condition=Ready --timeout 2m
 for node in kind-control-plane kind-worker; do
     [ "$(field node/$node .status.nodeInfo.kubeletVersion)" = v1.33.4 ]
     /run/lockstep/exec $node /lockstep/upgrade 1.34.3
