@@ -8,8 +8,10 @@ import filecmp
 import json
 import os
 import secrets
+import shutil
 import subprocess
 import sys
+import tempfile
 import time
 import urllib.request
 from collections.abc import Callable
@@ -17,7 +19,7 @@ from pathlib import Path
 
 from farm import NEW_FARM
 from history import Json
-from nodes import enter_namespaces, run
+from nodes import INSIDE, enter_namespaces, run
 
 EXAMPLE = Path(__file__).resolve().parents[1] / "examples/kubernetes/pods.toml"
 REPEATS, BRANCHES = 3, 2
@@ -90,7 +92,17 @@ def differences(folders: "filecmp.dircmp[str]") -> list[str]:
     return own + [name for inner in folders.subdirs.values() for name in differences(inner)]
 
 
+def build_node_image() -> None:
+    """No mirror of packages can be reached from inside the namespaces."""
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "image.toml").write_text("duration = '1ms'\nfork_at = '0s'\n[kubernetes]")
+        env = os.environ | {"LOCKSTEP_SERVER": ""}
+        subprocess.run(["lockstep", "run", "image.toml", "--brief"], cwd=folder, env=env, check=True)
+
+
 def main() -> None:
+    if INSIDE not in os.environ:
+        build_node_image()
     enter_namespaces()
     run("ip link set lo up")
     os.mkdir(sys.argv[1])
@@ -125,9 +137,10 @@ def main() -> None:
     say(f"all {len(drivers)} episodes passed, in {attempts} attempts")
 
     lockstep("backup", "--objects=s3://farm/first", "backup")
-    for node in nodes.values():
+    for name, node in nodes.items():
         node.kill()
         node.wait()
+        shutil.rmtree(name, ignore_errors=True)
     lockstep("restore", "--objects=s3://farm/second", "backup")
     start_controller("restored", SERVERS["c0"], "second")
     until(lambda: fetch(f"{SERVERS['c0']}/readyz"))
