@@ -1045,6 +1045,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [run-past-its-verdict-fails-a-sound-system](run-past-its-verdict-fails-a-sound-system.md) | A run that went past its verdict failed a sound system | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
 | [run-takes-verdicts-of-another-batch](run-takes-verdicts-of-another-batch.md) | `run` took the verdicts of a later batch of the same name | mended |
+| [run-that-is-told-to-stop-stays-for-an-hour](run-that-is-told-to-stop-stays-for-an-hour.md) | In an outage of the store, a `run` that was told to stop stayed for an hour | mended |
 | [run-that-waits-over-a-restore-misses-a-failure](run-that-waits-over-a-restore-misses-a-failure.md) | A `run` that waited over a restore missed a failure | mended |
 | [run-under-a-low-limit-makes-thirty-attempts](run-under-a-low-limit-makes-thirty-attempts.md) | `run` under `ulimit -n 256` made 30 attempts | mended |
 | [run-uploads-its-own-results](run-uploads-its-own-results.md) | `run` uploaded its own results | mended |
@@ -1194,6 +1195,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | open |
 | [splice-duplicates-and-drops-pipe-data](splice-duplicates-and-drops-pipe-data.md) | `splice` repeated and dropped a pipe's bytes | mended |
 | [spread-cluster-fails-though-its-leaving-part-fits](spread-cluster-fails-though-its-leaving-part-fits.md) | A spread cluster failed though its leaving part fitted | mended |
+| [spread-cluster-stopped-with-no-leader-loses-results-silently](spread-cluster-stopped-with-no-leader-loses-results-silently.md) | A spread cluster that was stopped with no leader lost its `results`, and did not say so | mended |
 | [spread-episode-refused-before-every-host-was-asked](spread-episode-refused-before-every-host-was-asked.md) | A spread episode was bad input before every host was asked | mended |
 | [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | open |

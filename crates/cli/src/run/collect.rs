@@ -147,6 +147,7 @@ impl Collection<'_> {
             () = &mut collecting => stop.notified().now_or_never().is_some(),
         };
         if is_told {
+            self.client.stop_outlasting_store();
             tokio::join!(self.cancel(printer), &mut collecting);
         }
         collecting.take_output().expect("it has ended")

@@ -113,3 +113,20 @@ fn a_run_waits_for_its_batch_through_an_outage_of_the_store() {
     let _agent = nodes.agent("a", 2);
     assert!(eventually("the run ends", || run.0.try_wait().unwrap()).success(), "{}", nodes.read("errors"));
 }
+
+#[test]
+fn a_run_that_is_told_to_stop_does_not_wait_out_an_outage_of_the_store() {
+    let mut nodes = Nodes::new(1);
+    nodes.set_env("LOCKSTEP_LEADER_PATIENCE_MS", "3000");
+    nodes.shell("mkdir objects");
+    let _controller = nodes.controller(0, &["--objects", &nodes.path("objects").display().to_string()]);
+    nodes.write("e.toml", napper("e", 0.0, 0));
+    let mut command = nodes.command(&["run", "e.toml"]);
+    let mut run = Running(command.stderr(File::create(nodes.path("errors")).unwrap()).spawn().unwrap());
+    eventually("it is accepted", || nodes.read("errors").contains("watch it at").then_some(()));
+    nodes.shell("mv objects away && touch objects");
+    eventually("it says that it waits", || nodes.read("errors").contains("waiting: ").then_some(()));
+    run.signal(rustix::process::Signal::TERM);
+    assert_eq!(eventually("the run ends", || run.0.try_wait().unwrap()).code(), Some(130));
+    assert!(nodes.read("errors").contains("cannot stop the batch"), "{}", nodes.read("errors"));
+}

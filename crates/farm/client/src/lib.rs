@@ -95,7 +95,7 @@ pub struct Client {
     token: Arc<str>,
     is_agents: bool,
     trust: Trust,
-    outlasts_store: bool,
+    outlasts_store: Arc<AtomicBool>,
     /// Is told why a request keeps waiting.
     on_wait: fn(&Error),
     shelf: Shelf,
@@ -160,7 +160,7 @@ impl Client {
             token: token.into(),
             is_agents: false,
             trust,
-            outlasts_store: false,
+            outlasts_store: Arc::default(),
             on_wait: |_| {},
             shelf: Shelf::default(),
             lent: None,
@@ -190,7 +190,12 @@ impl Client {
 
     /// For the results of a batch that the farm has accepted. It waits for a leader for an hour, while a controller answers.
     pub fn outlasting_store(&self) -> Self {
-        Self { outlasts_store: true, ..self.clone() }
+        Self { outlasts_store: Arc::new(true.into()), ..self.clone() }
+    }
+
+    /// Undoes that, for requests that are waiting too. A command that has been told to stop must not stay for an hour.
+    pub fn stop_outlasting_store(&self) {
+        self.outlasts_store.store(false, Ordering::Relaxed);
     }
 
     /// Keeps large uploads here, for later commands.

@@ -99,7 +99,7 @@ impl Client {
         loop {
             match repeat(&mut attempt, &mut may_pass, leader_answers, self.on_wait, longest_failure).await {
                 Err(error)
-                    if self.outlasts_store
+                    if self.outlasts_store.load(Relaxed)
                         && may_pass(&error)
                         && outage.get_or_insert_with(Instant::now).elapsed() < LONGEST_OUTAGE
                         && !self.is_pinged(|_| true).await

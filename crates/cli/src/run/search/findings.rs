@@ -84,6 +84,7 @@ impl Findings<'_> {
             .as_ref()
             .is_err_and(|failure| failure.exit == Exit::INTERRUPTED || failure.kind == Some(ErrorKind::DiskFull));
         if interrupted {
+            self.client.stop_outlasting_store();
             printer.waiting("saving what has been found so far; interrupt again to leave at once");
         }
         let save = async {

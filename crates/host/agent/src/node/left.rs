@@ -9,15 +9,17 @@ use super::{
 use crate::{Command, State};
 use futures_util::future::join_all;
 use lockstep_api::{
-    Cause, ClusterId, Record, Result,
+    Cause, ClusterId, Outcome, Record, Result,
     link::{PartState, Upload},
 };
-use lockstep_record::recording::replace;
+use lockstep_record::{Notice, recording::replace};
 use std::{fs, sync::Arc};
 use tokio::time::timeout;
 
 /// In a part's folder, as JSON, which a later build can read. The number is the version of its format.
 pub const RECORD_FILE: &str = ".record-1";
+const NO_RESULTS: &str =
+    "its agent stopped with no leader and could not end the cluster in order, so it has no `results`";
 
 impl Node {
     /// Ends callers' clusters, so that their folders have all their output, their results and their records.
@@ -35,7 +37,11 @@ impl Node {
             } else if timeout(HANDING_IN, has_ended).await.is_err() {
                 part.remove().await;
             }
-            let State::Ended(record) = part.state().borrow().clone() else { return None };
+            let State::Ended(mut record) = part.state().borrow().clone() else { return None };
+            if record.outcome == Some(Outcome::ClusterFailed) {
+                let notice = Notice { at_ns: record.clock_ns, text: NO_RESULTS.to_owned() };
+                record.members.iter_mut().for_each(|member| member.notices.push(notice.clone()));
+            }
             replace(&stay.folder.join(RECORD_FILE), &serde_json::to_vec(&record).ok()?).ok()
         };
         join_all(self.parts_that(|state| !matches!(state, PartState::Ended(..))).into_iter().map(leave)).await;
