@@ -1301,6 +1301,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [tmpfs-takes-a-range-of-zeroes](tmpfs-takes-a-range-of-zeroes.md) | A tmpfs takes `FALLOC_FL_ZERO_RANGE` | mended |
 | [todo-test-of-node-is-a-failure](todo-test-of-node-is-a-failure.md) | A todo test of Node.js was a failure | mended |
 | [toggled-code-runs-twenty-times-slower](toggled-code-runs-twenty-times-slower.md) | Code whose protection was toggled was charged twenty times over | mended |
+| [token-goes-to-a-proxy-in-the-clear](token-goes-to-a-proxy-in-the-clear.md) | With `LOCKSTEP_TRUST=system`, a local farm's token went to the HTTP proxy in the clear | mended |
 | [transactions-pass-that-no-order-explains](transactions-pass-that-no-order-explains.md) | Transactions pass that no order explains | mended |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | mended |
 | [trial-restore-is-later-taken-for-the-farm](trial-restore-is-later-taken-for-the-farm.md) | A trial of a restore was later taken for the farm | mended |

@@ -81,6 +81,17 @@ fn callers_pass_a_proxy_that_ends_tls_once_they_trust_it() {
 }
 
 #[test]
+fn a_plain_url_goes_through_no_proxy_whatever_is_trusted() {
+    let mut nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let (_reserved, nowhere) = reserve_port(nodes.address);
+    ["HTTP_PROXY", "http_proxy"].iter().for_each(|name| nodes.set_env(name, &format!("http://{nowhere}")));
+    ["NO_PROXY", "no_proxy"].iter().for_each(|name| nodes.set_env(name, "other.invalid"));
+    nodes.set_env("LOCKSTEP_TRUST", "system");
+    nodes.lockstep(&["hosts"]).ok();
+}
+
+#[test]
 fn a_follower_that_cannot_reach_its_leader_is_not_ready() {
     let nodes = Nodes::new(2);
     nodes.shell("mkdir objects");

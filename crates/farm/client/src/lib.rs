@@ -128,16 +128,19 @@ impl Client {
     }
 
     fn with_headers(servers: &str, token: &str, trust: Trust, headers: header::HeaderMap) -> Result<Self> {
-        let servers = servers.split(',').map(parse_server).collect::<Result<_>>()?;
+        let servers: Arc<[Url]> = servers.split(',').map(parse_server).collect::<Result<_>>()?;
+        // A proxy would see the token, and cannot reach this machine's loopback.
+        let is_plain = servers.iter().any(|server| server.scheme() == "http");
         let tls = tls::api_client_config(token);
         let builder = || {
             let builder = match trust {
-                Trust::Farm => reqwest::Client::builder().tls_backend_preconfigured(tls.clone()).no_proxy(),
+                Trust::Farm => reqwest::Client::builder().tls_backend_preconfigured(tls.clone()),
                 Trust::System => {
                     let _ = tls::provider().install_default();
                     reqwest::Client::builder().http1_only()
                 }
             };
+            let builder = if trust == Trust::Farm || is_plain { builder.no_proxy() } else { builder };
             builder
                 .default_headers(headers.clone())
                 .pool_idle_timeout(IDLE_CONNECTION_LIFE)
