@@ -244,6 +244,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Second readings of the tests of `retry`, failures and searches](second-readings-of-retry.md)
 - [Second readings of the tests that changed with sick hosts](second-readings-of-sick-hosts.md)
 - [Second readings of the tests of suites for kind](second-readings-of-kind.md)
+- [Second readings of the tests that changed with audits and handovers](second-readings-of-audits.md)
 - [Second readings of the tests of memory](second-readings-of-memory.md)
 - [Second readings of the tests of evidence, and of those that moved to the Kubernetes table](second-readings-of-evidence.md)
 - [Second readings of the crates' moves and of the last bugs' tests](second-readings-of-moves-and-last-bugs.md)

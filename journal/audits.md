@@ -53,3 +53,22 @@ In the outside record, with audits at 10%, a host was found 12 s after it began 
 - A host that errs rarely is not closed. The one verdict that an audit catches gets a notice.
 - Two bad hosts of one kind on a panel leave no single odd one. A later audit draws another panel, but only in a farm of more than five.
 - An inquiry ends with its leader's term.
+
+## What a tester found
+
+The tester was a model that wrote none of this. It used debug builds on a crowded machine, and each figure is one run.
+
+**The cost.** At the default share, 300 runs brought 2 replays. With `--audit 100`, 100 runs brought 43, so a replay is charged at least as much as a run. Guests' CPU time was not measured.
+
+**What held.** No replay differed on sound hosts, in over 70 audits. The runs had failures, time-outs, memory kills, `on_failure`, four CPUs, slack, no warps, `results`, etcd's branches, a sweep, a search and a suite with `--each`.
+In 44 of them one host had other resource limits and one more file. A run that reached its `real_limit` was not audited. A wrong host stayed closed through restarts of its agent and the leader, and verdicts after `drain --undo` had no notice.
+Audits showed in no batch, `status` or count of outcomes, and a team with a cap of one could start a cluster beside the audit of its run. The outside record on a folder had 3,758 verdicts and no violation.
+
+**What is left,** besides the list above. The manual now has the first three.
+
+- By the code, a run that has moved counts as its last host's, so it gets no notice if an earlier one is found out. A release build cannot pose as wrong, so there is no reproducer.
+- By the code, only a host's last 16 findings are kept, so a program that never replays can push an older notice out.
+- An audit counts as a cluster of the operator's in `lockstep teams`.
+- The reason for closing a host names the id of the audited run, and other teams read that in their notices.
+
+Other kinds of CPU and Kubernetes' cached stages were not tried.

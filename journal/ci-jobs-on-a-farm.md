@@ -11,3 +11,10 @@ Trials of 0ff946fc with stand-ins for a company's set-up found five ways in whic
 | A follower whose leader advertised a name that did not resolve was ready, and every call through it took 60 s and failed | `/readyz` asks the leader, and waits 0.8 s | *Remembering the last forwarded request's fate.* A controller that is not ready gets no requests, so it would never learn better |
 
 The leader's own readiness does not touch the store. It stops leading within its lease if the store is away, and a probe needs no token, so it should cost no request to S3.
+
+## What a tester found
+
+The tester was a model that wrote none of this. It found that [a command which was told to stop stayed for the hour](bugs/run-that-is-told-to-stop-stays-for-an-hour.md), and that [a local farm's token went to the HTTP proxy](bugs/token-goes-to-a-proxy-in-the-clear.md). Both are mended.
+
+0ff946fc's `run` and `search` were refused before anything ran. The unreleased 59f76a03 has today's format numbers, so its batch ran, and it could not read the results.
+An older job exited with 4 and wrote its JUnit file. If the controller refuses an emptied store, `run` prints why and keeps waiting, since the right store may come back.

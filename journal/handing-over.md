@@ -32,3 +32,10 @@ and leaves each a record, and only folders with one count. Those of 0ff946fc hav
 
 Output and `results` are one object, which is written once, so a notice that was too short for the one lost both. A second kind of object would have touched backups, restores and every reader.
 Instead the agent gives up the upload 2 s before its notice ends, and stores the same object without `results`.
+
+## What a tester found
+
+The tester was a model that wrote none of this. Two callers ran batches through 15 rounds of SIGTERM: to the leader, to it and a follower, and to all three controllers at once.
+Another led after 125 to 303 ms. All 1,144 verdicts read the same afterwards, and one attempt was lost, whose host was not running it after the change.
+
+A spread cluster that was stopped with no leader kept its output in all five orders, but [lost its `results` silently](bugs/spread-cluster-stopped-with-no-leader-loses-results-silently.md) in two.

@@ -51,3 +51,12 @@ Spread clusters do not move for this. Nor does a trunk that is on its way to a p
 
 A move's snapshot passed through the leader, which relayed about 0.5 GB for each second of its CPU. Now the old agent offers the file on the port that serves chunks of uploads, and only the offer and the small rest pass through the leader.
 If the new agent cannot fetch it, it asks the leader again, and gets the snapshot as before. Having the leader choose the route was weighed, but needs one more step before every move, and the agents know better.
+
+## What a tester found
+
+The tester was a model that wrote none of this.
+
+A sound host can be called starved. A guest that read 30,000 of the host's files had two hosts in turn named, at 12% and 10%, and was moved twice. With fewer files, which were in the page cache, the same work took about twice its CPU time.
+So the likely cause is that a wait for the host's disk counts as a wait for a core. An idle host also counts as giving 100%, which nobody has measured. No verdict changes, but such a host goes without work for 30 s. The manual now says so.
+
+A cluster with 150 MB was struck when 10 MB of its snapshot had arrived. It moved whole when the new agent or the leader was killed, when the leader got SIGTERM, and when either agent was stopped. When the old agent was killed, the drain exited with 3.
