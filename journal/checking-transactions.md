@@ -69,3 +69,19 @@ The weak setting was first a classic queue of RabbitMQ 3.10.8. After a power los
 **A wrong guess:** a write that was still waiting when the time was up counted as proof that the system was down. PostgreSQL's example then had `late-recovery` in 4 of 24 runs.
 All its clients had been behind a deadlock as the power went, and TCP's second keepalive came 75 s later. Now some write must have *begun* after the last fault, or else the history is `incomplete`.
 The example's client sends a keepalive every second.
+
+## What a tester found
+
+The tester was a model that wrote none of the above. Each wrong answer has its file in [bugs](bugs/README.md).
+
+- **A pass now needs a witness.** Deciding registers is NP-complete, so "no cycle among the certain edges" proved nothing. Taking the model out, or refusing every blind write, would have refused Jepsen's files and any write of unknown outcome.
+  So each key's writes are put in one likely order, and the whole graph must have no cycle. Against a search of all orders that sees only what a register shows, 160,000 judgements have no false pass and no false alarm,
+  and 858 of the 125,954 sound ones are `incomplete` for the guess. The 71% above had compared registers with what *lists* show. PostgreSQL passes as `rw-register` at four levels, through two power losses.
+  For lists, the order of the ends alone failed a simulated snapshot store, so two appends that are in a cycle change places, up to eight times.
+- **Lag and loss look alike,** so the user declares the lag. Having the workload read again until it sees its own writes would not have covered other members' writes, or other languages.
+- **A wrong guess:** to refuse a file whose times go backwards, which is what joining two clients' files by `cat` gives. Several of the public histories have such times. So the order of the lines still decides.
+- **The differences from the public histories are sound.** They were run again, and most were read. Each `incomplete` has no completed operation, no transfer, or no read of another's write, and each `unexpected-value` reads what nobody wrote.
+  Three more now differ in names: the two `g2-item` and `list-append-anomaly-lost-update` also have a G-single-realtime, which Elle leaves out.
+
+**What held.** Transactions of 300,000 steps and hot keys of 200,000 transactions take under a second. Clock faults do not disturb a joined history, nor do forks, replays, or 30 members in the background.
+`failures` tells anomalies apart, and `shrink` keeps the fault that gives the same one. Drivers of 0ff946fc get their old verdicts, and its kept histories are judged alike. Moves during a joined check were not tried.

@@ -446,6 +446,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [harmless-threads-traceback-makes-another-cause](harmless-threads-traceback-makes-another-cause.md) | A harmless thread's traceback makes another cause | open |
 | [heavy-loss-is-kinder-than-on-linux](heavy-loss-is-kinder-than-on-linux.md) | TCP under heavy loss on a short path was kinder than Linux's | mended |
 | [help-for-common-slips-misleads](help-for-common-slips-misleads.md) | The help for slips in an episode file named Rust types, or pointed the wrong way | mended |
+| [history-files-are-misread](history-files-are-misread.md) | Files of histories are misread | mended |
 | [history-in-which-nothing-worked-passes](history-in-which-nothing-worked-passes.md) | A history in which nothing worked passed | mended |
 | [history-misjudges-enum-keys-async-calls-and-large-floats](history-misjudges-enum-keys-async-calls-and-large-floats.md) | `History` recorded something else than the driver did | mended |
 | [history-that-is-handed-to-a-worker-loses-its-operations](history-that-is-handed-to-a-worker-loses-its-operations.md) | A history that was handed to a worker lost its operations | mended |

@@ -36,12 +36,14 @@ pub struct Line<'a> {
     node: Option<Value<'a>>,
     error: Option<Value<'a>>,
     time: Option<i64>,
+    /// The last field that is neither an operation's nor a setting.
+    stray: Option<Value<'a>>,
 }
 
 impl<'a> Line<'a> {
     pub fn new(whole: Value<'a>) -> Self {
         let [mut history, mut instance, mut key, mut value, mut member, mut process, mut node, mut error] = [None; 8];
-        let (mut kind, mut function, mut time) = (None, None, None);
+        let (mut kind, mut function, mut time, mut stray) = (None, None, None, None);
         for (name, field) in whole.entries().into_iter().flatten().filter(|(_, field)| !field.is_nil()) {
             match name.text().unwrap_or_default() {
                 "type" => kind = field.text(),
@@ -55,10 +57,11 @@ impl<'a> Line<'a> {
                 "member" => member = Some(field),
                 "instance" => instance = Some(field),
                 "lockstep_history" => history = Some(field),
-                _ => {}
+                "index" | "model" | "level" | "recovers_within" | "settles_within" | "total" => {}
+                _ => stray = Some(name),
             }
         }
-        Self { whole, history, instance, kind, function, key, value, member, process, node, error, time }
+        Self { whole, history, instance, kind, function, key, value, member, process, node, error, time, stray }
     }
 
     /// A list that is absent is empty.
@@ -229,6 +232,9 @@ impl History {
 
     fn open(&mut self, line: &Line) -> Result<(), String> {
         let mut own: Settings = serde_json::from_str(&line.whole.to_string()).map_err(|error| error.to_string())?;
+        if let Some(name) = line.stray {
+            return Err(expected("model, level, recovers_within, settles_within or total", name));
+        }
         own.level = Some(own.model_and_level()?.1);
         let earlier = self.own.unwrap_or(own);
         if own.or(earlier) != earlier.or(own) {

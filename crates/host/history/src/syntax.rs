@@ -3,6 +3,7 @@
 use crate::register::spell_number;
 
 const MAX_DEPTH: usize = 128;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Dialect {
@@ -89,6 +90,7 @@ impl<'a> Parser<'a> {
                 Some(b'[' | b'(') => (self.at, self.tape.opened) = (self.at + 1, self.tape.opened + 1),
                 Some(b']' | b')') => (self.at, self.tape.opened) = (self.at + 1, self.tape.opened - 1),
                 Some(b';') if self.is_edn => self.skip_comment()?,
+                Some(_) if self.bytes[self.at..].starts_with(BYTE_ORDER_MARK) => self.at += BYTE_ORDER_MARK.len(),
                 Some(_) => {
                     let (token, byte) = (self.tape.tokens.len(), self.at);
                     self.value(0)?;
@@ -204,7 +206,11 @@ impl<'a> Parser<'a> {
 
     #[cold]
     fn unusual_number(&mut self) -> Result<Token, Stop> {
-        let word = self.word()?.trim_end_matches(['N', 'M']);
+        let (start, word) = (self.at as u32, self.word()?.trim_end_matches(['N', 'M']));
+        // Clojure prints these in objects and errors.
+        if self.is_edn && (word.starts_with("0x") || word.contains('/')) {
+            return Ok(Token::Text(start, self.at as u32));
+        }
         let spelled = serde_json::from_str::<serde::de::IgnoredAny>(word).ok().and_then(|_| spell_number(word));
         let spelled = spelled.ok_or(Stop::Wrong("a number is malformed"))?;
         Ok(spelled.parse().map_or_else(|_| Token::Number(self.keep(spelled)), Token::Integer))

@@ -46,6 +46,13 @@ impl Checker for Registers {
             self.places.push(None);
             return Ok(false);
         }
+        // Such a pair would count as one value of one register, and a sound history would fail.
+        let pair = line.value.filter(|_| line.key.is_none() && line.function == Some("read")).and_then(|it| it.items());
+        if pair.and_then(Itertools::collect_tuple).is_some_and(|(_, value): (_, crate::value::Value)| value.is_nil()) {
+            return Err(
+                "its value is [KEY, VALUE], as with `jepsen.independent`: put the key in a field `key`".to_owned()
+            );
+        }
         let entry = self.keys.entry(line.key.map(|key| key.as_name()).unwrap_or_default());
         let (key, own) = (entry.index(), entry.or_default());
         own.push((self.places.len() as Id, action(line)?));

@@ -102,3 +102,17 @@ proptest! {
         judge(&text, Register, Linearizable);
     }
 }
+
+#[test]
+fn a_file_as_people_have_it_is_read_rightly_or_refused_with_its_cause() {
+    let sound = crate::serial("write 1; read nil>1");
+    for (text, expected) in [
+        (format!("\u{feff}{sound}"), "pass"),
+        (format!("{{:process :nemesis :value [1/2 #object[java.lang.Thread 0x1f3a \"main\"]]}}\n{sound}"), "pass"),
+        (crate::serial("write [a 1]; write [b 2]; read [a nil]>[a 1]"), "jepsen.independent"),
+        (format!("{{:type :open :model :register :recover_within 5}}\n{sound}"), "in place of \"recover_within\""),
+    ] {
+        let found = cause(&judge(&text, Register, Linearizable));
+        assert!(found.contains(expected), "{text}: {found}");
+    }
+}
