@@ -76,6 +76,8 @@ These held, once each:
 | A caller's `exec`, a restart of a node, and a restart or wipe of a step's machine, all before the last stage | The next `run` has no trace of any |
 | `save`, `fork` and `drain` while a step runs, and a drain between two steps | Each goes on and passes |
 | A step that asks for faults | Its stage serves, and replays |
+| `up` is killed while a step runs, and started again on its data | All 12 branches pass at their second attempt, and the next run starts from the stages |
+| A step that is cut off by the limit | With a longer limit it runs again |
 | A system file that only a finished step had read is made, edited at the same size, given a neighbour, or removed | That step runs again, from the boot's stage |
 | A cache that 59f76a03 and this build use in turn | Each takes only its own trunks |
 | Kubernetes with four steps on a farm of three agents | 37 s from cold. An edit behind a link took effect in 2.8 s, and one of `pass_env` and a chart in 4.4 s. That run replays exactly with an empty cache |
