@@ -85,3 +85,6 @@ The tester was a model that wrote none of the above. Each wrong answer has its f
 
 **What held.** Transactions of 300,000 steps and hot keys of 200,000 transactions take under a second. Clock faults do not disturb a joined history, nor do forks, replays, or 30 members in the background.
 `failures` tells anomalies apart, and `shrink` keeps the fault that gives the same one. Drivers of 0ff946fc get their old verdicts, and its kept histories are judged alike. Moves during a joined check were not tried.
+
+**RabbitMQ's classic queue** hung at its start in 3 of 7 more runs. In both that were examined, the virtual host's `.config` was empty, and the server crashed on an empty map. It makes that file about 4 s after its boot, and the power went at 40 s,
+which is about when write-back comes to it. With the power loss at 55 s, 4 of 4 recovered. So it looks like a file that RabbitMQ does not sync, which ext4 would lose too. That was not confirmed on plain Linux.
