@@ -94,3 +94,21 @@ It leaves out tests with SCTP in their names, since guests have none. The suite 
 | a DaemonSet's rolling update | It finds no current revision. With 1.33.4 it finds one, so that is the gap in versions. It then fails later, since it counts a node's ended pod and its replacement as two that are unavailable |
 
 None was run on Linux. CI has no sample, since the suite must first be compiled with an old Go, which takes minutes on several cores.
+
+## What a tester found
+
+Three bugs were mended: [a second cluster](bugs/wiped-control-plane-makes-a-second-cluster.md), [an upgrade that could not be run again](bugs/power-loss-in-an-upgrade-ends-the-control-plane.md) and [lost mounts](bugs/cut-first-boot-loses-a-nodes-mounts.md).
+For the first, the exact rule would be the cluster's time against the late node's `start`, but a wiped guest has only its date, which faults can move. The balancer is there whenever a control plane is late, so it became the witness.
+
+**One difference from kind stays.** A write to a `readOnly` mount succeeds, in the node's own copy, so a pod that needs to write there passes here and fails in kind. The manual says so.
+
+| tried, once each | result |
+|---|---|
+| A power loss 5 and 60 s into an upgrade, with all unflushed writes lost | the command works again |
+| A wiped and a late worker after an upgrade from 1.33.4 | both join with the old kubelet and the new kube-proxy, and the wiped one upgrades again |
+| `hit-pods` with labels or a namespace that match nothing, an unknown signal or action, or a signal for a pod on a dead node | exits with 1 |
+| `hit-pods` with `kill`, `freeze` or `shutdown` for a node that is off | exits with 0, and the episode is incomplete |
+| `isolate`, across a restart of the container, and `rejoin` | hold |
+| One kind file with the rarer keys of several public ones: an audit policy and an admission file from mounts, dual stack with other subnets and nftables, `dnsDomain`, a JSON patch, a gate with its API, taints, reserved memory, and a host port | boots, and each that was looked at has its effect. It was compared with kind's manual, and not with a running kind |
+
+`checks/main_job.py` passed its six episodes on the table, and then failed its comparison: two collections of one batch had different spare copies of uploads, which depend on the order of the downloads. It now leaves those out.
