@@ -148,6 +148,10 @@ pub fn of_case(message: &str, text: &str) -> Complaint {
 
 impl LastWords {
     pub fn add(&mut self, at_ns: u64, is_stderr: bool, line: &[u8]) {
+        // Lockstep itself begins every suite's output with this.
+        if line.starts_with(br#"event: {"antithesis_setup""#) {
+            return;
+        }
         self.before_flush.take_if(|(since_ns, _)| is_stderr || at_ns.saturating_sub(*since_ns) > FLUSH_NS);
         if is_stderr
             && line.split(|byte| *byte == b' ').next().is_some_and(|it| it.ends_with(b":"))

@@ -22,6 +22,13 @@ macro_rules! sample {
 }
 
 #[test]
+fn the_end_of_a_set_up_is_no_cause() {
+    let done = r#"event: {"antithesis_setup":{"status":"complete"}}"#;
+    assert_eq!(read([done]), read([]));
+    assert_eq!(read(["lost 3", done]), ["lost 3"]);
+}
+
+#[test]
 fn last_words_name_the_cause() {
     let cases: [(&[&str], _); 16] = [
         (&["up", "panic: index 7", "goroutine 1 [running]:", "\tmain.go:9"], "panic: index 7 | main.go:9"),
