@@ -17,6 +17,7 @@ pub const CACHE: &str = "cache";
 pub const CLUSTERS: &str = "clusters";
 pub const TREES: &str = "trees";
 const CONTENTS: [&str; 3] = [CACHE, CLUSTERS, TREES];
+/// It is empty if its agent was of a release that left no records of the clusters that it ended.
 const MARKER: &str = "made-by-lockstep-agent";
 /// Each trunk that is on its way to the store holds a shared lock on this.
 const SAVING: &str = "lock-of-saves";
@@ -49,7 +50,7 @@ impl DataFolder {
         if found.iter().any(|name| name == MARKER) {
             for name in CONTENTS.into_iter().filter(|own| found.iter().any(|name| name == own)) {
                 if name == CLUSTERS && Space::of(&work).is_some_and(|space| space.free_bytes >= LEAST_DISK_BYTES) {
-                    left = keep_clusters(&work.join(name))?;
+                    left = keep_clusters(&work.join(name), work.join(MARKER).metadata()?.len() > 0)?;
                 } else {
                     fs::remove_dir_all(work.join(name))?;
                 }
@@ -66,7 +67,7 @@ impl DataFolder {
             return Err(refusal("it has a folder named `work` that no agent made"));
         }
         let marker = work.join(MARKER);
-        File::create(&marker)?.sync_all()?;
+        mark(&marker)?;
         if lockstep_modes::are_open_to_all() {
             chmod(&work, Mode::RWXU)?;
         }
@@ -88,18 +89,27 @@ impl DataFolder {
     /// A cleaner of caches takes the marker once it is old, and the next agent would refuse the folder.
     pub fn keep_marked(&self) -> io::Result<()> {
         let marker = self.work.join(MARKER);
-        if marker.exists() { Ok(()) } else { File::create(marker)?.sync_all() }
+        if marker.exists() { Ok(()) } else { mark(&marker) }
     }
 }
 
+fn mark(marker: &Path) -> io::Result<()> {
+    let file = File::create(marker)?;
+    // A hole needs no room on a full disk.
+    file.set_len(1)?;
+    file.sync_all()
+}
+
 /// Deletes all in a folder but the files of clusters that have had only one stay, and gives those clusters.
-fn keep_clusters(folder: &Path) -> io::Result<Vec<ClusterId>> {
+/// If the last agent `left_records`, a cluster with none died with it, and counts for nothing.
+fn keep_clusters(folder: &Path, left_records: bool) -> io::Result<Vec<ClusterId>> {
     let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     let repeated = HashSet::<_>::from_iter(paths.iter().filter(|it| it.extension().is_some()).map(|it| it.file_stem()));
     let mut kept = Vec::new();
     for path in &paths {
         match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
             _ if !path.is_dir() => fs::remove_file(path)?,
+            _ if left_records && !path.join(super::left::RECORD_FILE).exists() => fs::remove_dir_all(path)?,
             Some(id) if !repeated.contains(&path.file_name()) => kept.push(id),
             _ => fs::remove_dir_all(path)?,
         }

@@ -120,7 +120,9 @@ impl<'a> Hosts<'a> {
         farm.evidence.forget_files();
 
         let mut held: HashMap<_, _> = parts.into_iter().collect();
-        farm.stranded.iter_mut().for_each(|(id, (record, _))| record.note_holding(&name, held.contains_key(id)));
+        farm.stranded.iter_mut().for_each(|(id, (record, _))| {
+            record.note_holding(&name, held.get(id).is_some_and(|state| !state.is_left()))
+        });
         self.lose_misplaced(farm, &name, &held, moved);
         for id in farm.clusters_on(&name) {
             let is_unstarted = |part: &Part| part.standing == Standing::Held(PartState::Preparing);
