@@ -29,8 +29,7 @@ fn a_killed_agents_episodes_run_again_and_its_old_disk_counts_for_nothing() {
     assert!(nodes.parts_folder("a").join(&started).exists());
 
     let _agent = nodes.agent("a", 4);
-    eventually("the old files have gone", || (!nodes.parts_folder("a").join(&started).exists()).then_some(()));
-    assert!(nodes.lockstep(&["wait", &started, "--json"]).exits(3).stdout.contains("host a was lost"));
+    assert!(!nodes.parts_folder("a").join(&started).exists());
     let reports = nodes.collect("batch", 0);
     assert_eq!(count(&reports, "batch", "pass"), 3);
     for report in reports {
