@@ -221,7 +221,7 @@ def test_a_broken_history_shows_its_operations(site: Site, page: Page) -> None:
         "command = ['sh', '-c', 'cat /h >> /run/lockstep/assertions']"
     )
     site.open(page, site.json("run", "h.toml")["page"])
-    expect(page.locator("span.bad[title]")).to_have_text("read 2")
+    expect(page.locator("span.bad[title]")).to_have_text("T2: read 2")
 
 
 def test_the_evidence_of_a_failure_is_shown_as_text(site: Site, page: Page) -> None:
