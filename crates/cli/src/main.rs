@@ -26,7 +26,8 @@ use std::process::ExitCode;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXIT_CODES: &str = "Exit codes: 0 passed, 1 an episode failed or timed out, 2 bad input, \
-                          3 the service could not finish, 4 a newer job superseded it, 130 interrupted.\n\
+                          3 the service could not finish, 4 a newer job superseded it, \
+                          5 what --only-failed ran has passed, 130 interrupted.\n\
                           New here? Try `lockstep init`, then `lockstep run episode.toml`.";
 
 #[derive(Parser)]

@@ -19,8 +19,9 @@ pub fn cache(name: &str) -> PathBuf {
 impl Images {
     pub async fn resolve(&self, episodes: &mut [Episode]) -> Result<()> {
         let mut images = lockstep_oci::Images::new(self.folder.clone(), cache("named-images"));
-        let own = self.folder.as_ref().and_then(|folder| folder.canonicalize().ok());
-        let left_out = |root: &Path| crate::folder::written::below(root, &[]).into_iter().chain(own.clone()).collect();
+        // Some CI systems keep caches only inside the project's folder.
+        let own = || self.folder.iter().cloned().chain([cache("")]).filter_map(|folder| folder.canonicalize().ok());
+        let left_out = |root: &Path| crate::folder::written::below(root, &[]).into_iter().chain(own()).collect();
         let mut supplier = Supplier::new(cache("kubernetes"), &left_out, &|news| eprintln!("{news}"));
         let suites = lockstep_suite::Supplier::new(&cache("suites"), &left_out, &|news| eprintln!("{news}"));
         let _ = lockstep_api::tls::provider().install_default();
