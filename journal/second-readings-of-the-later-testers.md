@@ -17,7 +17,7 @@ These are the commits after 59f76a03 that change an existing test and had no rul
 | fe022df7 | `a_kubeadm_cluster_keeps_its_timers_and_services_in_two_branches_and_in_a_replay` | **Stricter.** Just the branch `partition` must be healed, which closes the gap that 4c86db7f and 7795cc99 left. |
 | de99a6ff | `a_late_node_pulls_through_a_mirror_and_is_upgraded` | **Stricter.** It gains a power loss during an upgrade, and keeps every check and limit. The control plane's upgrade that succeeds is now its second attempt, so only the worker's is a first. |
 | 3f0ad323 | `test_a_broken_history_shows_its_operations` | **As strict.** It wants the whole text of the same operation, now with its number. |
-| 48707aa1 | `scripts/test` | **As strict.** The same tests run, and a failure of either side fails the script. The timed group still runs alone. The other Rust tests and the Python tests now share the machine, under the same limits. |
+| 48707aa1, 7fe60852 | `scripts/test` and `.ci/run` | **As strict.** The same tests run under the same limits, and any failure fails the script. The first ran the Python tests beside the Rust ones, and the second undid that. The checks and the Python tests now run beside the release build, at its lower priority. The timed group still runs alone. |
 | 0d22ceee | the mock farm's bucket | **As strict.** It really deletes each object, and no longer serves `DeleteObjects`. No workload or limit changes. |
 | be8c71a1 | `a_short_batch_passes_a_large_episode_that_waits_for_earlier_ones` | **As strict.** The large episode asks for 32 TiB in 32 members, for 9,000 GiB in one, and every assertion stays. It had no commit of its own. |
 | e02fb1f3 | the unit tests of `staging.rs` | **No change.** Their helper names the old behaviour, `Times::Fixed`. The tests of suites only gain lines. |
