@@ -23,5 +23,8 @@ The cheap loops found the most. A whole run takes ten minutes to try each test o
 - `a_shortage_in_which_an_agent_first_starts_costs_no_episode` once hung for 600 s. Its farm wrote its ninth entry after 75 s, not the usual 14, and then no other. The same script then passed over 500 runs, 300 of them thirty at a time on three cores.
   We guessed that `up` waits for an orphan after `SIGTERM`, but none was left, and the second farm had begun. The test waits for two lost attempts, so it also hangs if a leftover keeps the disk under the 32 MiB that a host needs. That was not shown.
 - In `test_every_promise_holds_under_faults[s3]` an agent once died of `SIGKILL` with no fault aimed at it. Others were killing their own processes then, and ids were reused quickly, so a stale id is our guess.
+- At 88420a6a, on a machine with a load of about 100, the same test once broke `no_leak`: two endings of 13 KB stayed in the bucket after their batch was deleted. All six of its verdicts had been delivered, so nothing was lost, and the daily sweep deletes such strays.
+  The leader of term 1 wrote both as a `late` fault began, which cuts each write's answer and lands it 6 s later. That leader was then cut off, two more led for under a second each, and the store was lost and restored 19 s after the writes.
+  Our guess is the one path that keeps an ending which no key names: `delete_discarded` spares an inherited attempt that its batch no longer wants, since a later copy of the store may have confirmed it. That was not shown, and nor was it shown whether 0ff946fc can do the same.
 
-Neither test was changed.
+None of these tests was changed.
