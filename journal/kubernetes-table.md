@@ -92,6 +92,10 @@ It leaves out tests with SCTP in their names, since guests have none. The suite 
 | the Events API | It patches an Event's message, which can no longer be changed |
 | the Aggregator | It needs the sample API server's image, which is not built |
 | a DaemonSet's rolling update | It finds no current revision. With 1.33.4 it finds one, so that is the gap in versions. It then fails later, since it counts a node's ended pod and its replacement as two that are unavailable |
+| a DaemonSet's rollback, in some runs | It stops at "number of unavailable pods: 2 is greater than maxUnavailable: 1", the same count as in the row above. That its two pods are also an ended one and its replacement is inferred. It is not in `known-failures.txt` |
+
+With a release build of 3f0ad323 on 32 quiet cores, the 311 took 122 s from cold, with the nodes' image built, and 301 passed. The boot took 26 s, and a test 5.0 s at the median, 12 s at the 90th percentile and 29 s at most.
+The tests add up to 2,030 s, which is 63 s on 32 cores. So about 33 s went on neither: packing, the listing, the last tests and saving results.
 
 None was run on Linux. CI has no sample, since the suite must first be compiled with an old Go, which takes minutes on several cores.
 

@@ -4,10 +4,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 
 | bug | what went wrong | state |
 |---|---|---|
-| [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | mended |
-| [a-suite-lacked-its-environment-or-began-early](a-suite-lacked-its-environment-or-began-early.md) | A suite lacked its environment, or began too early | mended |
 | [a-kept-trunk-had-an-old-tests-assertions](a-kept-trunk-had-an-old-tests-assertions.md) | A kept trunk listed the assertions of an earlier episode's test | mended |
+| [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | mended |
 | [a-stage-past-the-limit](a-stage-past-the-limit.md) | A run started from a stage that lay past its limit | mended |
+| [a-suite-lacked-its-environment-or-began-early](a-suite-lacked-its-environment-or-began-early.md) | A suite lacked its environment, or began too early | mended |
 | [abandoned-backup-replaces-a-batch-of-the-same-name](abandoned-backup-replaces-a-batch-of-the-same-name.md) | A backup of a history that was given up replaced a batch of the same name | mended |
 | [abandoned-backup-replaces-the-upgraded-log](abandoned-backup-replaces-the-upgraded-log.md) | A backup of a history that was given up replaced an upgrade's log | mended |
 | [abandoned-order-undoes-a-later-one](abandoned-order-undoes-a-later-one.md) | An order whose caller had gone could undo a later one | mended |
