@@ -2,6 +2,8 @@
 
 /// Members of one cluster.
 pub const MAX_MEMBERS: usize = 250;
+/// The most `cores`.
+pub const MAX_CORES: u16 = 32;
 /// Faults of one episode, or of one branch.
 pub const MAX_FAULTS: usize = 10_000;
 /// Faults of all an episode's branches together.

@@ -49,6 +49,11 @@ pub struct Episode {
     pub zones: BTreeMap<String, BTreeMap<String, u64>>,
     /// The exact number of hosts to use. Without it, the farm chooses.
     pub spread: Option<u16>,
+    // It lets a large cluster's members run side by side. Off, since charges read differently on several cores, and one
+    // core for each episode runs the most episodes. Turn it on when one large episode is what you wait for: journal/claimed-cores.md.
+    /// How many cores it claims on each of its hosts, for its whole run. Without it, one.
+    #[serde(default)]
+    pub cores: Option<u16>,
     // It lets a driver aim a fault by what it sees, and gains no speed. Off, since any program in the cluster could then
     // break any member. Turn it on for such a driver. No journal entry measures it.
     /// Guests may write to `/run/lockstep/fault`.
@@ -393,6 +398,7 @@ impl Episode {
             latency_ns: 0,
             zones: BTreeMap::new(),
             spread: None,
+            cores: None,
             guest_faults: false,
             mute: Vec::new(),
             pcap: false,
@@ -417,6 +423,11 @@ impl Episode {
     pub fn settle(&mut self, seed: u64, date_ns: u64) {
         self.seed.get_or_insert(seed);
         self.date_ns.get_or_insert(date_ns);
+    }
+
+    /// How many cores it keeps busy on a host that has enough. A member uses one at a time.
+    pub fn claimed_cores(&self) -> usize {
+        usize::from(self.cores.unwrap_or(1)).min(self.members.len()).max(1)
     }
 
     pub fn member_names(&self) -> Vec<String> {

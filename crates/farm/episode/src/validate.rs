@@ -124,6 +124,14 @@ impl Episode {
                 "use a spread from 1 to {members}"
             );
         }
+        if let Some(cores) = self.cores {
+            require!(
+                (1..=MAX_CORES).contains(&cores),
+                "cores",
+                "an episode cannot use {cores} cores",
+                "use a number from 1 to {MAX_CORES}"
+            );
+        }
         self.fork_at_ns.map_or(Ok(()), |at_ns| self.check_within_limit("fork_at", at_ns))
     }
 

@@ -5,7 +5,7 @@ use crate::suggest;
 use regex::Regex;
 
 /// Keys that end up inside the last table when they are added at the end of a file.
-pub const TOP_LEVEL_KEYS: [&str; 19] = [
+pub const TOP_LEVEL_KEYS: [&str; 20] = [
     "include",
     "zones",
     "compose",
@@ -21,6 +21,7 @@ pub const TOP_LEVEL_KEYS: [&str; 19] = [
     "slack",
     "latency",
     "spread",
+    "cores",
     "guest_faults",
     "pcap",
     "mute",

@@ -243,6 +243,7 @@ fn resolve(
     let row = |row: &BTreeMap<String, Duration>| row.iter().map(|(zone, latency)| (zone.clone(), latency.0)).collect();
     episode.zones = file.zones.iter().map(|(zone, its)| (zone.clone(), row(its))).collect();
     episode.spread = file.spread;
+    episode.cores = file.cores;
     episode.guest_faults = file.guest_faults;
     episode.mute.clone_from(&file.mute);
     episode.pcap = file.pcap;

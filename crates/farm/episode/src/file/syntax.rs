@@ -53,6 +53,8 @@ pub struct EpisodeFile {
     pub zones: BTreeMap<String, BTreeMap<String, Duration>>,
     /// Place the members on exactly this many hosts.
     pub spread: Option<u16>,
+    /// Claim this many of the host's cores for the whole run, and run members side by side on them. Default: 1.
+    pub cores: Option<u16>,
     /// The image of every member that names none.
     pub image: Option<At<PathBuf>>,
     /// Let guests ask for faults by writing to /run/lockstep/fault.

@@ -158,6 +158,7 @@ impl Episode {
         let zones = BTreeMap::from_iter(self.zones.iter().map(|(zone, its)| (zone.clone(), row(its))));
         keys.set_if(!zones.is_empty(), "zones", zones);
         keys.set_some("spread", self.spread.map(i64::from));
+        keys.set_some("cores", self.cores.map(i64::from));
         keys.set_if(self.guest_faults, "guest_faults", true);
         keys.set_if(self.pcap, "pcap", true);
         keys.set_if(!self.mute.is_empty(), "mute", self.mute.clone());
