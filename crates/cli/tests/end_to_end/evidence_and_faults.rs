@@ -72,6 +72,20 @@ fn a_new_leader_hears_of_the_failure_too() {
     lose_the_host(true);
 }
 
+#[test]
+fn a_failure_is_known_though_its_host_and_the_leader_die_together() {
+    let nodes = Nodes::new(1);
+    let (mut controller, [mut a, _b]) = (nodes.controller(0, &["--data", "data"]), collecting(&nodes));
+    // The leader answers once it has stored this, and so all that it heard before.
+    nodes.lockstep(&["drain", "b"]).exits(0);
+    nodes.lockstep(&["drain", "b", "--undo"]).exits(0);
+    kill(&mut controller);
+    kill(&mut a);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let report = &nodes.collect("batch", 1)[0];
+    assert_eq!((&report["outcome"], &report["attempts"]), (&"incomplete".into(), &2.into()), "{report}");
+}
+
 fn lose_the_host(changes_leader: bool) {
     let nodes = Nodes::new(1);
     let (mut controller, [mut a, _b]) = (nodes.controller(0, &["--data", "data"]), collecting(&nodes));

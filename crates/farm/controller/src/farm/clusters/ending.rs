@@ -181,7 +181,7 @@ impl Leader {
         let reported = record.outcome.filter(|_| is_failed(&record)).map(|_| Loss::reported(&record));
         let mut loss = reported.into_iter().chain(cluster.loss.clone()).max_by_key(|loss| loss.cause);
         // A closed host's outcome is weighed by what the host lacks.
-        if let Some(loss) = loss.as_mut().filter(|loss| cluster.has_failed() && !loss.of_sick_host) {
+        if let Some(loss) = loss.as_mut().filter(|loss| cluster.has_failed && !loss.of_sick_host) {
             (loss.had_failed, loss.reason) = (true, format!("it had failed or timed out, and then {}", loss.reason));
         }
         match &mut loss {

@@ -72,6 +72,15 @@ impl Leader {
         }
     }
 
+    /// Notes a failure whose record has yet to come. If its host dies with this leader, the next must not let another attempt pass.
+    pub(in crate::farm) fn note_failure(&self, farm: &mut Farm, id: ClusterId) {
+        let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.has_failed) else { return };
+        cluster.has_failed = true;
+        if cluster.recorded.is_some() {
+            self.journal.write(cluster.save(id));
+        }
+    }
+
     /// Takes a cluster off its hosts, along with these writes. Its agents keep an ended part until they are durable.
     pub(in crate::farm) fn retire(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
         writes.extend(farm.may_have_results(id).then(|| Write::Delete(cluster_key(id))));

@@ -212,6 +212,9 @@ impl<'a> Hosts<'a> {
             if let Some(measured) = cluster.measured() {
                 farm.demands.learn(cluster.kind, measured);
             }
+            if load.has_failed {
+                self.leader.note_failure(farm, id);
+            }
         }
         self.leader.replan.notify_one();
     }

@@ -110,6 +110,8 @@ pub struct Cluster {
     /// A part has had leave to hand in by a route that the leader cannot cut.
     pub may_write_late: bool,
     pub loss: Option<Loss>,
+    /// It is known to have failed or timed out before its record has come, as it is while it collects evidence.
+    pub has_failed: bool,
     /// Once it is closing, those of each part that has ended, with its host.
     pub lookups: Vec<(String, lockstep_record::Lookups)>,
     /// For its report: what was in doubt about its hosts as it ended.
@@ -153,6 +155,7 @@ impl Cluster {
             life: Life::OnHosts,
             may_write_late: false,
             loss: None,
+            has_failed: false,
             lookups: Vec::new(),
             host_notices: Vec::new(),
             audit: None,
@@ -190,13 +193,8 @@ impl Cluster {
         self.parts.iter().all(|part| matches!(part.standing, Standing::Held(PartState::Running | PartState::Paused)))
     }
 
-    /// Whether it is known to have failed or timed out before its record has come, as it is while it collects evidence.
-    pub fn has_failed(&self) -> bool {
-        self.parts.iter().any(|part| part.load.has_failed)
-    }
-
     pub fn can_move(&self) -> bool {
-        self.loss.is_none() && self.is_alive() && !self.has_failed()
+        self.loss.is_none() && self.is_alive() && !self.has_failed
     }
 
     /// An audit is of use only on the host that it was given.

@@ -51,6 +51,9 @@ pub struct ClusterRecord {
     pub owner: Option<Owner>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub horizon_ns: Option<PlanNs>,
+    /// See [`Cluster::has_failed`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_failed: bool,
     /// Those of its hosts that have connected without it, while it is stranded.
     #[serde(skip)]
     pub lacking: HashSet<String>,
@@ -76,11 +79,11 @@ impl Cluster {
     pub fn save(&mut self, id: ClusterId) -> [Write; 1] {
         self.saved = self.reached;
         let (origin, hosts, owner) = (self.origin.clone(), self.hosts(), self.owner.clone());
-        let Self { source, reached, horizon_ns, .. } = *self;
+        let Self { source, reached, horizon_ns, has_failed, .. } = *self;
         let (placement, lacking) = (self.moves.register.placement(), HashSet::new());
         [Write::put(
             cluster_key(id),
-            &ClusterRecord { origin, hosts, placement, source, reached, owner, horizon_ns, lacking },
+            &ClusterRecord { origin, hosts, placement, source, reached, owner, horizon_ns, has_failed, lacking },
         )]
     }
 }
