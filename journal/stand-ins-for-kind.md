@@ -93,7 +93,8 @@ With an episode of 7 lines and no file edited, all ten passed, in 51 s with the 
 
 Comparing every new file of a context was the simplest cure for the first. But pytest writes `__pycache__` before any fixture runs, so that would refuse most Python projects.
 So the Dockerfile's `COPY`, `ADD` and mounts say which new files count, and all do if it has a variable or anything else that is unclear. A base image's `ONBUILD` is not seen.
-Requiring every ignored file to be in the test would refuse each `COPY . .` beside a `.venv`, so one that the test lacks is still not compared.
+An ignored file that the test lacks was at first not compared, since that refuses each `COPY . .` beside a `.venv`. But `rm -f local.env; docker build` then passed with an image that had the file,
+and from inside it looks the same as a suite that never touched it. Sending such files to the test would tell the two apart, but would put a `.env` that only a builder's stage sees into the results. So the build is refused, and the message gives the one line that declares them all.
 
 **What held.** The stand-ins worked with `each`, a sweep of restarts and a search. After an edit of the image's source, both a kept `run` step and the test had the new image.
 A `retry` ran the old image before (3 of 3 failed) and the new one after (0 of 3).

@@ -6,7 +6,7 @@ use lockstep_node_plan::Outside;
 use path_clean::PathClean;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -110,7 +110,7 @@ pub struct Built {
     pub recipe: Recipe,
     /// The files of its context that the test gets, whether or not the Dockerfile names them.
     pub sources: Files,
-    /// What the Dockerfile took, as the build began. The test may lack those that git ignores.
+    /// What the Dockerfile took, as the build began. That includes files that git ignores.
     #[serde(default)]
     pub copied: Files,
 }
@@ -181,6 +181,7 @@ pub fn check_build(
     let mut files = edited.chain(now.iter().filter(|(path, now)| copied.get(*path) != Some(now))).map(|(path, _)| path);
     let varies =
         |path: &Path| build.varying_files.iter().any(|it| path.starts_with(Path::new(&build.folder).join(it).clean()));
+    let lacking = Vec::from_iter(copied.keys().filter(|path| !now.contains_key(*path) && !varies(path)));
     if recipe.context != asked.context {
         differs(&format!("the context {}", recipe.context.display()), &same)
     } else if recipe.file != asked.file {
@@ -198,9 +199,24 @@ pub fn check_build(
         );
         let which = if sources.contains_key(path) || copied.contains_key(path) { "another" } else { "no" };
         differs(&format!("{which} {}", path.display()), &help)
+    } else if !lacking.is_empty() {
+        // The suite may have tried to delete these, to build a variant without them.
+        let tops = BTreeSet::from_iter(lacking.iter().map(|path| top_outside(path, now)));
+        let names = Vec::from_iter(tops.iter().map(|path| path.strip_prefix(&build.folder).unwrap_or(path)));
+        let help = format!(
+            "git ignores those files, so the test did not get them. If the image does without them, put them in .dockerignore. \
+             If the suite does not remove them, add varying_files = {names:?} to the build"
+        );
+        differs(&format!("{names:?}, which the test lacks"), &help)
     } else {
         Ok(())
     }
+}
+
+/// The largest folder around a file that holds none of `others`, or else the file itself.
+fn top_outside<'a>(path: &'a Path, others: &Files) -> &'a Path {
+    let has_none = |top: &&Path| others.range(top.to_path_buf()..).next().is_none_or(|(it, _)| !it.starts_with(top));
+    path.ancestors().take_while(has_none).last().unwrap_or(path)
 }
 
 /// One image stands for all the builds of its name in a test, so not even `varying_files` may differ between those.

@@ -1,5 +1,6 @@
 use crate::{
     Refusal,
+    context::Files,
     docker::{self, Builds, Built, check_build},
     kind::{self, Command, Life, Load, check_config, check_image, default_config},
 };
@@ -121,4 +122,24 @@ fn a_build_succeeds_only_if_the_same_one_ran_outside() {
     for now in [Some("edited"), None] {
         assert!(build(same[0], now).unwrap_err().message.contains("another /p/main.go"));
     }
+}
+
+#[test]
+fn a_build_is_refused_if_the_test_lacks_a_file_that_the_image_took() {
+    let Ok(docker::Call::Build(call)) = docker::Call::parse(&words("build -t app:dev .")) else { panic!() };
+    let recipe = call.recipe(Path::new("/p"), |_| None).unwrap();
+    let files = |names| Files::from_iter(words(names).iter().map(|name| (Path::new("/p").join(name), "same".into())));
+    let check = |now, varying| {
+        let copied = files("Dockerfile src/a.py src/local.env .venv/bin/a .venv/lib/b");
+        let built = Built { recipe: recipe.clone(), sources: [].into(), copied };
+        let builds = Builds::from([("docker.io/library/app:dev".into(), built)]);
+        let (images, run, folder, varying_files) = (words("app:dev"), words("make"), "/p".into(), words(varying));
+        let build = Build { images, run, folder, varying_args: Vec::new(), varying_files };
+        let outside = Outside { builds: vec![build], ..Outside::default() };
+        check_build(&outside, &builds, ("app:dev", &recipe, &files(now)), |_| None).map_err(|it| it.to_string())
+    };
+    assert!(check("Dockerfile src/a.py", "other").unwrap_err().contains(r#"with [".venv", "src/local.env"], which"#));
+    assert!(check("Dockerfile src/a.py", ".venv").unwrap_err().contains(r#"with ["src/local.env"], which"#));
+    assert_eq!(check("Dockerfile src/a.py", ".venv src/local.env"), Ok(()));
+    assert_eq!(check("Dockerfile src/a.py src/local.env", ".venv"), Ok(()));
 }
