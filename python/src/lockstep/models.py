@@ -128,6 +128,7 @@ class Report(BaseModel, frozen=True):
     faults: list[Fault] = []
     drawn_faults: dict[str, bool] = {}
     untried: bool = False
+    skipped: bool = False
     assertions: list[Assertion] = []
     histories: list[HistoryReport] = []
     seed: int | None = None

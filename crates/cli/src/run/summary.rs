@@ -47,9 +47,6 @@ pub struct Finished {
     /// The one test of a suite that it ran.
     #[serde(skip_serializing_if = "Option::is_none", serialize_with = "name_of")]
     pub test: Option<Test>,
-    /// Its runner skipped that test, and nothing failed.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub skipped: bool,
     /// Its view on the farm's page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub page: Option<String>,
@@ -93,15 +90,14 @@ impl Finished {
         let suspects = report.culprit.iter().chain(unfinished.map(|member| &member.name));
         let suspects = suspects.unique().take(SUSPECTS_SHOWN).cloned().collect();
         let has_duration = episode.is_some_and(|episode| episode.duration_ns.is_some());
-        let skipped = report.outcome.is_clean() && report.assertions.iter().any(|it| it.message == forks::SKIPPED);
         let test = forks::test_of(folder.path());
-        Self { report, cluster, test, skipped, has_duration, folder, lost_members, page: None, title, suspects, alone }
+        Self { report, cluster, test, has_duration, folder, lost_members, page: None, title, suspects, alone }
     }
 
     pub fn headline(&self) -> String {
         let Report { outcome, cluster_seconds, wall_seconds, shared_seconds, warps, .. } = self.report;
         let outcome = match outcome {
-            _ if self.skipped => "skip".to_owned(),
+            _ if self.report.skipped => "skip".to_owned(),
             Outcome::Pass | Outcome::Untried => word(outcome),
             _ => word(outcome).to_uppercase(),
         };
@@ -260,7 +256,7 @@ impl Summary {
         let outcome = finished.report.outcome;
         let count = self.counts.entry(outcome).or_default();
         *count += 1;
-        *self.skipped.entry(outcome).or_default() += u64::from(finished.skipped);
+        *self.skipped.entry(outcome).or_default() += u64::from(finished.report.skipped);
         if finished.report.bad_input && self.refusal.is_none() {
             self.refusal =
                 finished.report.reason.as_ref().map(|why| harmless(&format!("{}: {why}", finished.title)).to_string());
@@ -277,7 +273,7 @@ impl Summary {
             passed && !(finished.report.notices.is_empty() && finished.report.host_notices.is_empty()),
             !finished.report.retries.is_empty(),
         );
-        self.with_notices += u64::from(noticed && outcome == Outcome::Pass && !finished.skipped);
+        self.with_notices += u64::from(noticed && outcome == Outcome::Pass && !finished.report.skipped);
         self.retried += u64::from(retried);
         self.flaky += u64::from(finished.report.flaky);
         let remarkable = passed && (noticed || retried);
@@ -288,7 +284,7 @@ impl Summary {
         let is_detailed = if remarkable { self.remarkable } else { *count } <= DETAILED
             || is_first && self.groups.fingerprints().len() <= CAUSES_DETAILED
             || has_new_clues && self.kinds_of_clue.len() <= CAUSES_DETAILED;
-        if passed && !finished.skipped && is_large && !(remarkable && is_detailed) && !self.printer.json {
+        if passed && !finished.report.skipped && is_large && !(remarkable && is_detailed) && !self.printer.json {
             return Ok(());
         }
         self.printer.value(finished, || {

@@ -19,6 +19,9 @@ pub struct Report {
     #[serde(default)]
     pub id: Option<ClusterId>,
     pub outcome: Outcome,
+    /// It ran one test of a suite, whose runner skipped that test, and nothing failed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skipped: bool,
     /// Why it did not pass.
     pub reason: Option<String>,
     /// The member that made it fail, if one did.
@@ -216,6 +219,8 @@ impl Report {
         Self {
             name,
             outcome: record.outcome.unwrap_or(Outcome::ClusterFailed),
+            skipped: record.outcome.is_some_and(Outcome::is_clean)
+                && record.assertions.iter().any(|it| it.message == lockstep_suite_plan::SKIPPED),
             reason: record.reason.clone(),
             culprit: record.culprit.clone(),
             id: None,

@@ -2,8 +2,8 @@
 
 use crate::{copies_in, give, given, set_job};
 use lockstep_episode::{Branch, Episode, Member, limits::MAX_NAME_BYTES};
+pub use lockstep_suite_plan::Test;
 use lockstep_suite_plan::{BRANCHES_PATH, JOB_VARIABLE, Job, LISTED_PATH, PLAN_VARIABLE, Plan, STARTED_PATH, TestName};
-pub use lockstep_suite_plan::{SKIPPED, Test};
 use serde::de::DeserializeOwned;
 use std::{
     collections::{BTreeMap, HashMap},
