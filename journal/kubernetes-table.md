@@ -96,6 +96,7 @@ It leaves out tests with SCTP in their names, since guests have none. The suite 
 
 With a release build of 3f0ad323 on 32 quiet cores, the 311 took 122 s from cold, with the nodes' image built, and 301 passed. The boot took 26 s, and a test 5.0 s at the median, 12 s at the 90th percentile and 29 s at most.
 The tests add up to 2,030 s, which is 63 s on 32 cores. So about 33 s went on neither: packing, the listing, the last tests and saving results.
+Three runs of aad84e86, beside other work, took 153, 180 and 211 s, and 301 passed in each. The rollback test failed among them, so the script exited with 1.
 
 None was run on Linux. CI has no sample, since the suite must first be compiled with an old Go, which takes minutes on several cores.
 

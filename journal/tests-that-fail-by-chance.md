@@ -25,6 +25,8 @@ The cheap loops found the most. A whole run takes ten minutes to try each test o
 - In `test_every_promise_holds_under_faults[s3]` an agent once died of `SIGKILL` with no fault aimed at it. Others were killing their own processes then, and ids were reused quickly, so a stale id is our guess.
 - At 88420a6a, on a machine with a load of about 100, the same test once broke `no_leak`: two endings of 13 KB stayed in the bucket after their batch was deleted. All six of its verdicts had been delivered, so nothing was lost, and the daily sweep deletes such strays.
   The leader of term 1 wrote both as a `late` fault began, which cuts each write's answer and lands it 6 s later. That leader was then cut off, two more led for under a second each, and the store was lost and restored 19 s after the writes.
-  Our guess is the one path that keeps an ending which no key names: `delete_discarded` spares an inherited attempt that its batch no longer wants, since a later copy of the store may have confirmed it. That was not shown, and nor was it shown whether 0ff946fc can do the same.
+  Our first guess was that `delete_discarded` spares an inherited attempt that its batch no longer wants. The code refutes that: `Searches::adopt` gives every such attempt a key under its batch, so it goes with the batch.
+  A write that lands after the first repeat of a deletion is not the cause either, since the check waits 90 s and the second repeat comes after 65. The cause is unknown, and so is whether 0ff946fc can do the same.
+- At aad84e86 the long check on S3 saw one takeover of 6.075 s, against its bound of 6 s, after the leader was paused. Kubernetes' conformance tests filled all 32 cores meanwhile. Its 4,297 verdicts had no other breach. The bound was not changed.
 
 None of these tests was changed.
