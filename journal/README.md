@@ -152,6 +152,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Taking results' bytes off the leader](result-routes.md)
 - [What only 60 machines showed](sixty-machines.md)
 - [The suite on many machines](many-machines.md)
+- [Twenty hosts as one](whole-farm.md)
 - [When etcd forgets](forgetful-etcd.md): *replaced by [one-truth.md](one-truth.md)*
 - [Telling a new farm from a missing store](farm-identity.md): *extended by [one-truth.md](one-truth.md)*
 - [The object store as the only truth](one-truth.md)
