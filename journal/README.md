@@ -219,6 +219,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Figures of the builds up to 159198b6](earlier-figures.md)
 - [Figures for 27ed8cc3, against 4f9a60a0](fourth-release-figures.md)
 - [Which faults are in force](faults-in-force.md)
+- [Faults of names, addresses, connections and paths](names-and-paths.md)
 - [Faults that orchestrators meet](orchestrators-faults.md)
 - [Snapshots: a part and its guests in one file](snapshots.md)
 - [Trunks that outlive their agent](stored-trunks.md)

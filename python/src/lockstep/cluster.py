@@ -311,16 +311,37 @@ class Cluster:
         *sides: list[str],
         one_way: bool = False,
         port: int | None = None,
+        protocol: str | None = None,
+        refuse: bool = False,
         replace: bool = False,
         optional: bool = False,
     ) -> float:
         """Loses only what a side sends to the sides after it with ``one_way``, and only that port's with ``port``.
 
+        A ``protocol`` is ``"tcp"``, ``"udp"`` or ``"icmp"``. With ``refuse``, senders are told at once.
         It holds beside earlier partitions, unless it is to ``replace`` them.
         """
+        switches = {"refuse": refuse or None, "replace": replace or None}
         return self.fault(
-            _keys(partition=sides, one_way=one_way, port=port, replace=replace or None), optional=optional
+            _keys(partition=sides, one_way=one_way, port=port, protocol=protocol, **switches), optional=optional
         )
+
+    def reset(self, member: str, *, port: int | None = None, optional: bool = False) -> float:
+        """Resets the member's open connections, or those with this port, and raises if it has none."""
+        return self.fault(_keys(reset=member, port=port), optional=optional)
+
+    def lookup(
+        self, member: str, *, delay: float = 0, error: str | None = None, stale: bool = False, optional: bool = False
+    ) -> float:
+        """Replaces what becomes of the member's name lookups, so with no keys they work again.
+
+        An ``error`` is ``"timeout"``, ``"servfail"`` or ``"nxdomain"``.
+        """
+        return self._table("lookup", member=member, delay=_duration(delay), error=error, stale=stale, optional=optional)
+
+    def readdress(self, member: str, *, optional: bool = False) -> float:
+        """Gives the member another IPv4 address. If it is on, it loses power and boots again."""
+        return self.fault(_keys(readdress=member), optional=optional)
 
     def heal(self) -> float:
         return self.fault(_keys(heal=True))
@@ -335,12 +356,15 @@ class Cluster:
         jitter: float = 0,
         duplicate: float = 0,
         bandwidth: str | None = None,
+        mtu: int | None = None,
+        black_hole: bool = False,
         optional: bool = False,
     ) -> float:
         """Replaces the conditions of one direction. A bandwidth is written as ``"10Mbit/s"``."""
         ends, delays = {"from": source, "to": to}, {"latency": _duration(latency), "jitter": _duration(jitter)}
+        size = {"mtu": mtu, "black_hole": black_hole or None}
         return self._table(
-            "link", **ends, **delays, loss=loss, duplicate=duplicate, bandwidth=bandwidth, optional=optional
+            "link", **ends, **delays, **size, loss=loss, duplicate=duplicate, bandwidth=bandwidth, optional=optional
         )
 
     def disk(
@@ -354,12 +378,23 @@ class Cluster:
         write: float = 0,
         fail_reads: float = 0,
         stall: bool = False,
+        read_only: bool = False,
+        path: str | None = None,
         optional: bool = False,
     ) -> float:
-        """Replaces the conditions of a disk, so with none it is sound again."""
+        """Replaces the conditions of a disk, or of one ``path`` on it, so with none it is sound again."""
         delays = {"flush": _duration(flush), "read": _duration(read), "write": _duration(write)}
         return self._table(
-            "disk", member=member, **delays, full=full, fail=fail, fail_reads=fail_reads, stall=stall, optional=optional
+            "disk",
+            member=member,
+            **delays,
+            full=full,
+            fail=fail,
+            fail_reads=fail_reads,
+            stall=stall,
+            read_only=read_only or None,
+            path=path,
+            optional=optional,
         )
 
     def wipe(self, member: str, *, optional: bool = False) -> float:

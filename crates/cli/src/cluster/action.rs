@@ -6,11 +6,12 @@ use serde_json::Value;
 use std::ops::Range;
 
 /// Keys that mean `true` when they stand alone.
-const SWITCHES: [&str; 5] = ["heal", "lose_unsynced", "one_way", "full", "stall"];
-const NUMBERS: [&str; 10] =
-    ["port", "loss", "duplicate", "fail", "fail_reads", "by", "drift", "bits", "offset", "seed"];
+const SWITCHES: [&str; 9] =
+    ["heal", "lose_unsynced", "one_way", "full", "stall", "refuse", "black_hole", "stale", "read_only"];
+const NUMBERS: [&str; 11] =
+    ["port", "loss", "duplicate", "fail", "fail_reads", "by", "drift", "bits", "offset", "seed", "mtu"];
 /// The keys of tables whose values are text.
-const TEXTS: [&str; 15] = [
+const TEXTS: [&str; 17] = [
     "member",
     "process",
     "signal",
@@ -26,6 +27,8 @@ const TEXTS: [&str; 15] = [
     "behind",
     "path",
     "cut",
+    "delay",
+    "error",
 ];
 
 pub const EXAMPLES: &str = "Examples:
@@ -34,7 +37,11 @@ pub const EXAMPLES: &str = "Examples:
   lockstep fault ID partition etcd0,etcd1 etcd2
   lockstep fault ID partition etcd0 etcd1,etcd2 one_way
   lockstep fault ID partition etcd0 etcd1,etcd2 port=2380
+  lockstep fault ID partition etcd0 etcd1,etcd2 protocol=tcp refuse
   lockstep fault ID heal
+  lockstep fault ID reset etcd0 port=2379
+  lockstep fault ID lookup etcd0 delay=3s
+  lockstep fault ID readdress etcd0
   lockstep fault ID link from=etcd0 to=etcd1 latency=80ms loss=0.05
   lockstep fault ID disk member=etcd0 flush=50ms
   lockstep fault ID disk etcd0 full
@@ -109,13 +116,17 @@ fn words_to_line(typed: &str) -> String {
                     && rest[at + 4..].strip_prefix(' ').is_some_and(|it| it.trim_start().starts_with(char::is_numeric))
             };
             let port = rest.match_indices("port").map(|(at, _)| at).find(is_option);
-            let (listed, options) =
-                rest.split_at(port.into_iter().chain(rest.find("one_way")).fold(rest.len(), usize::min));
+            let others = Regex::new(
+                r"one_way|[ ,](refuse(\s+(true|false))?\s*($|,|port|one_way|protocol)|protocol\s+(tcp|udp|icmp))",
+            );
+            let other = others.expect("it is valid").find(rest).map(|found| found.start());
+            let (listed, options) = rest.split_at(port.into_iter().chain(other).fold(rest.len(), usize::min));
             return format!("partition = {}, {}", Value::from_iter(sides(listed)), pairs(&words(options)));
         }
         "heal" => return pairs(&words(&typed)),
         "link" => (words(rest), &["from", "to", "latency"]),
         "disk" => (words(rest), &["member", "flush"]),
+        "lookup" => (words(rest), &["member", "delay"]),
         "clock" => (words(rest), &["member", "ahead"]),
         "corrupt" => (words(rest), &["member", "path", "bits"]),
         "throttle" => (words(rest), &["member", "by"]),
@@ -181,6 +192,12 @@ mod tests {
         let cases = [
             ("kill a", "kill = 'a'"),
             ("kill=a", "kill = 'a'"),
+            ("partition a b protocol=udp refuse", "partition = [['a'], ['b']], protocol = 'udp', refuse = true"),
+            ("partition a b refuse port=80", "partition = [['a'], ['b']], port = 80, refuse = true"),
+            ("reset a port=80", "reset = 'a', port = 80"),
+            ("lookup a 3s stale", "lookup = { member = 'a', delay = '3s', stale = true }"),
+            ("link a b mtu=1400 black_hole", "link = { from = 'a', to = 'b', mtu = 1400, black_hole = true }"),
+            ("disk a path=/wal read_only", "disk = { member = 'a', path = '/wal', read_only = true }"),
             ("kill = a", "kill = 'a'"),
             ("kill = \"a\"", "kill = 'a'"),
             ("restart b lose_unsynced", "restart = 'b', lose_unsynced = true"),

@@ -86,6 +86,7 @@ mod mounts;
 mod move_faults;
 mod move_hindrances;
 mod moves;
+mod names_and_paths;
 mod netfilter;
 mod network;
 mod network_policies;

@@ -32,6 +32,18 @@ macro_rules! cases {
 }
 
 cases! {
+    "hindrances.py":
+    a_reset_reaches_idle_connections_of_its_port
+    a_partition_of_one_protocol_spares_the_others
+    a_refusal_comes_at_once
+    senders_learn_a_narrow_links_mtu
+    a_black_hole_stalls_only_what_is_large
+    lookups_are_slow_fail_and_recover
+    a_stale_name_leads_to_the_old_address
+    a_pods_lookups_at_another_server_meet_the_fault
+}
+
+cases! {
     "cases.py":
     keep_alive_finds_a_dead_peer
     only_a_live_member_refuses

@@ -235,13 +235,10 @@ fn on_failure(most: u32) -> Restart {
 fn restart(node: &Node) -> Result<Restart> {
     match node.text()? {
         "" | "no" | "none" | "false" => Ok(Restart::No),
-        "always" | "unless-stopped" | "any" => Ok(Restart::Always),
-        "on-failure" => Ok(on_failure(0)),
-        other => {
-            other.strip_prefix("on-failure:").and_then(|most| most.parse().ok()).map(on_failure).ok_or_else(|| {
-                node.error(format!("`{other}` is no restart policy"), "write no, always, unless-stopped or on-failure")
-            })
-        }
+        "any" => Ok(Restart::Always),
+        other => other.parse().map_err(|_| {
+            node.error(format!("`{other}` is no restart policy"), "write no, always, unless-stopped or on-failure")
+        }),
     }
 }
 

@@ -29,8 +29,8 @@ mod zones;
 pub use credentials::may_hold_credential;
 pub use expansion::Expansion;
 pub use fault::{
-    Action, Clock, Condition, Corrupt, Disk, Fault, FaultLine, InForce, Link, Partition, Shutdown, Signalling,
-    Throttle, Wipe,
+    Action, Clock, Condition, Corrupt, Disk, Fault, FaultLine, InForce, Link, Lookup, LookupError, Partition, Protocol,
+    Readdress, Reset, Shutdown, Signalling, Throttle, Traffic, Wipe,
 };
 pub use file::{
     ComposeProject, ComposeReader, ComposeServices, FaultError, FileError, GivenTest, ImageBuild, InstallAction,

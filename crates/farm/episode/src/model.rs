@@ -246,6 +246,9 @@ pub struct Member {
     /// Otherwise its command's own non-zero exit or fatal signal fails the episode.
     #[serde(default)]
     pub may_crash: bool,
+    /// When its command is started again after it ends. A service has its own.
+    #[serde(default)]
+    pub restart: crate::Restart,
     // Off, since it stores a line for every call. That cost was not measured, and has no journal entry. Turn it on in the
     // replay of a failure, which it does not change: journal/recording.md.
     /// Trace its system calls.
@@ -368,6 +371,7 @@ impl Member {
             start_ns: 0,
             verdict: false,
             may_crash: false,
+            restart: crate::Restart::No,
             strace: false,
             service: None,
             steps: Vec::new(),

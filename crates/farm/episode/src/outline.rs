@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 impl Action {
     /// The member whose command it may start again.
     pub fn started_member(&self) -> Option<u16> {
-        self.member().filter(|_| self.powers_on() || matches!(self, Self::Relaunch { .. } | Self::Wipe(_)))
+        self.member().filter(|_| self.powers_on() || self.boots_anew() || matches!(self, Self::Relaunch { .. }))
     }
 }
 

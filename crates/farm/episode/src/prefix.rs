@@ -43,7 +43,8 @@ impl Past {
         let faults = faults.map(|fault| (fault.at_ns, Some(digest(fault))));
         let mut changes = Vec::from_iter(boots.chain(faults).chain([(own_ns, None)]));
         changes.sort_by_key(|(from_ns, _)| *from_ns);
-        let unstarted = |Member { name, table, zone, verdict, service, .. }: &Member| Member {
+        let unstarted = |Member { name, table, zone, verdict, service, restart, .. }: &Member| Member {
+            restart: *restart,
             service: service.clone(),
             table: table.clone(),
             zone: zone.clone(),
@@ -51,8 +52,7 @@ impl Past {
             ..Member::new(name, [""; 0])
         };
         // It names what is left out, so a new setting is in the key until someone knows better.
-        let limit_ns =
-            if episode.members.iter().any(|member| member.service.is_some()) { episode.recovery_ns() } else { 0 };
+        let limit_ns = if episode.members.iter().any(Member::is_supervised) { episode.recovery_ns() } else { 0 };
         let (name, faults, fork_at_ns, branches, sweeps, signs, as_branch, follow) = Default::default();
         let (members, mute) = (episode.members.iter().map(unstarted).collect(), episode.mute.clone());
         let settings = digest(&Episode {

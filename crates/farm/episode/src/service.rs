@@ -119,6 +119,35 @@ pub enum Restart {
     OnFailure(u32),
 }
 
+/// As Compose writes it.
+impl std::str::FromStr for Restart {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        match (text, text.strip_prefix("on-failure:").and_then(|most| most.parse().ok())) {
+            ("no", _) => Ok(Self::No),
+            ("always" | "unless-stopped", _) => Ok(Self::Always),
+            ("on-failure", _) | (_, Some(0)) => Ok(Self::OnFailure(u32::MAX)),
+            (_, Some(most)) => Ok(Self::OnFailure(most)),
+            _ => {
+                let help = r#"use "no", "always", "on-failure" or "on-failure:3""#;
+                Err(Invalid::new("restart", format!("{text:?} is no restart policy"), help))
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for Restart {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::No => out.write_str("no"),
+            Self::Always => out.write_str("always"),
+            Self::OnFailure(u32::MAX) => out.write_str("on-failure"),
+            Self::OnFailure(most) => write!(out, "on-failure:{most}"),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
@@ -185,6 +214,7 @@ impl SweepAction {
     pub(crate) fn class(self) -> FaultClass {
         match self {
             _ if self.members_needed() > 1 => FaultClass::Network,
+            Self::SlowLookup | Self::FailLookup | Self::StaleLookup | Self::Reset => FaultClass::Network,
             Self::Freeze
             | Self::Throttle
             | Self::Disk
@@ -237,6 +267,15 @@ impl HealthCheck {
 impl Member {
     pub(crate) fn is_spared(&self, kind: SweepAction) -> bool {
         self.service.as_ref().is_some_and(|service| service.spared.contains(&kind.class()))
+    }
+
+    pub fn restart_policy(&self) -> Restart {
+        self.service.as_ref().map_or(self.restart, |service| service.restart)
+    }
+
+    /// Whether its command's starts and ends are watched, as Docker watches a container's.
+    pub(crate) fn is_supervised(&self) -> bool {
+        self.service.is_some() || self.restart != Restart::No
     }
 
     pub fn hostname(&self) -> &str {

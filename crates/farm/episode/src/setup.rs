@@ -59,8 +59,7 @@ impl Episode {
 
     /// Whether its runs track set-up. Guests can tell, since they may then ask for a quiet spell.
     pub fn tracks_setup(&self) -> bool {
-        let has_services = self.members.iter().any(|member| member.service.is_some());
-        has_services || self.has_setup()
+        self.members.iter().any(crate::Member::is_supervised) || self.has_setup()
     }
 
     /// Whether anything waits for set-up to be complete.

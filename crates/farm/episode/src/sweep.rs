@@ -55,6 +55,9 @@ pub struct Sweep {
     /// What `corrupt` and `cut` are drawn from.
     #[serde(default)]
     pub paths: Vec<String>,
+    /// What faults of a disk are drawn for. Without any, that is the whole disk.
+    #[serde(default)]
+    pub disk_paths: Vec<String>,
 }
 
 /// A kind of fault to draw. Those that last are undone later.
@@ -122,6 +125,28 @@ pub enum SweepAction {
     Shutdown,
     /// Stop a member gracefully, and boot it as soon as it is off.
     Reboot,
+    /// Delay the answers to a member's name lookups.
+    SlowLookup,
+    /// Fail a member's name lookups.
+    FailLookup,
+    /// Keep the answers to a member's name lookups as they are.
+    StaleLookup,
+    /// Boot a member at once at another address.
+    Readdress,
+    /// Reset a member's open connections.
+    Reset,
+    /// Split the members in two, and refuse what would cross.
+    Refuse,
+    /// Split the members in two, for TCP alone.
+    Tcp,
+    /// Split the members in two, for UDP alone.
+    Udp,
+    /// Give one direction a smaller MTU.
+    Mtu,
+    /// The same, with no ICMP error for a packet that is too large.
+    BlackHole,
+    /// Make a member's disk read-only.
+    ReadOnly,
 }
 
 /// A fault together with its undoing.
@@ -180,15 +205,19 @@ impl SweepAction {
     pub(crate) fn members_needed(self) -> usize {
         match self {
             Self::Bridge => 3,
-            Self::Partition
-            | Self::Port
-            | Self::OneWay
-            | Self::Link
-            | Self::Jitter
-            | Self::Duplicate
-            | Self::Bandwidth => 2,
+            Self::Partition | Self::Port | Self::OneWay | Self::Refuse | Self::Tcp | Self::Udp => 2,
+            _ if self.is_of_a_link() => 2,
             _ => 1,
         }
+    }
+
+    fn is_of_a_link(self) -> bool {
+        matches!(self, Self::Link | Self::Jitter | Self::Duplicate | Self::Bandwidth | Self::Mtu | Self::BlackHole)
+    }
+
+    fn is_of_a_disk(self) -> bool {
+        use SweepAction::*;
+        matches!(self, Disk | Full | Fail | Read | Write | FailReads | Stall | ReadOnly)
     }
 }
 
@@ -272,6 +301,7 @@ impl Sweep {
             processes: Vec::new(),
             ports: Vec::new(),
             paths: Vec::new(),
+            disk_paths: Vec::new(),
         }
     }
 
@@ -332,10 +362,7 @@ impl Sweep {
                 "leave the network's faults out of `actions`",
             );
         }
-        let is_of_a_link = |action: &_| {
-            matches!(action, SweepAction::Link | SweepAction::Jitter | SweepAction::Duplicate | SweepAction::Bandwidth)
-        };
-        if self.by_zone && self.actions.iter().any(is_of_a_link) {
+        if self.by_zone && self.actions.iter().any(|kind| kind.is_of_a_link()) {
             return refuse("by_zone", "a link's faults are not drawn by zone", "draw them in a sweep of their own");
         }
         let lists = [
@@ -370,6 +397,13 @@ impl Sweep {
         for path in &self.paths {
             let action = Action::Corrupt(Corrupt::one_bit(self.members[0], path));
             action.validate(episode.members.len()).or_else(|why| refuse("paths", &why.message, &why.help))?;
+        }
+        for path in &self.disk_paths {
+            if !self.actions.iter().any(|kind| kind.is_of_a_disk()) {
+                return refuse("disk_paths", "`disk_paths` is not used", "add \"disk\" or the like to `actions`");
+            }
+            let action = Action::Disk(fault::Disk { path: Some(path.clone()), ..Default::default() });
+            action.validate(episode.members.len()).or_else(|why| refuse("disk_paths", &why.message, &why.help))?;
         }
         crate::mute::check(&self.mute, crate::mute::MAX_OF_SWEEP)?;
         let ranges = [
@@ -439,10 +473,13 @@ impl Sweep {
         let draw = Draw { kind, member, sweep: narrowed.as_ref().unwrap_or(self), random };
         let mut action = match kind {
             Kill | Restart | Crash | Relaunch | Freeze => fault::outage::draw(draw),
-            Partition | OneWay | Bridge | Port => fault::partition::draw(draw),
-            Link | Jitter | Duplicate | Bandwidth => fault::link::draw(draw),
-            Disk | Full | Fail | Read | Write | FailReads | Stall => fault::disk::draw(draw),
+            Partition | OneWay | Bridge | Port | Refuse | Tcp | Udp => fault::partition::draw(draw),
+            Link | Jitter | Duplicate | Bandwidth | Mtu | BlackHole => fault::link::draw(draw),
+            Disk | Full | Fail | Read | Write | FailReads | Stall | ReadOnly => fault::disk::draw(draw),
             Wipe => Action::Wipe(self::Wipe { member }),
+            SlowLookup | FailLookup | StaleLookup => fault::lookup::draw(draw),
+            Readdress => Action::Readdress(fault::Readdress { member }),
+            Reset => Action::Reset(fault::Reset { member, port: None }),
             Corrupt | Cut => fault::corrupt::draw(draw),
             Shutdown | Reboot => fault::shutdown::draw(draw),
             Clock | Behind | Drift => fault::clock::draw(draw),
@@ -469,6 +506,7 @@ impl Sweep {
         SweepAction::of(action, latency_ns).is_some_and(|(kind, _)| self.actions.contains(&kind))
             && !matches!(action, Action::Signal(signalling) if !self.processes.contains(&signalling.process))
             && !matches!(action, Action::Corrupt(corrupt) if !self.paths.contains(&corrupt.path))
+            && !matches!(action.plain(), Action::Disk(it) if it.path.as_ref().map_or(!self.disk_paths.is_empty(), |path| !self.disk_paths.contains(path)))
     }
 }
 

@@ -147,6 +147,12 @@ impl Episode {
             "{name:?} cannot be a member's host name",
             "start with a letter, and use at most {MAX_MEMBER_NAME_BYTES} ASCII letters, digits, `-` and `_`"
         );
+        require!(
+            member.restart == crate::Restart::No || !(member.verdict || is_service || !member.steps.is_empty()),
+            "restart",
+            "`{name}` gives a verdict, has steps or is a service, so it takes no `restart`",
+            "remove `restart`"
+        );
         let table = &member.table;
         require!(
             table.len() <= MAX_MEMBER_NAME_BYTES,

@@ -31,14 +31,34 @@ fn action() -> impl Strategy<Value = Action> {
         (member(), any::<Option<bool>>()).prop_map(|(member, lose_unsynced)| Action::Kill { member, lose_unsynced }),
         (member(), any::<Option<bool>>()).prop_map(|(member, lose_unsynced)| Action::Restart { member, lose_unsynced }),
         (any::<[bool; 2]>(), option::of(1..=u16::MAX)).prop_map(|([one_way, replace], port)| Action::Partition(
-            Partition { sides: vec![vec![2, 0], vec![1, 0]], one_way, port, replace }
+            Partition { sides: vec![vec![2, 0], vec![1, 0]], one_way, port, replace, ..Partition::default() }
         )),
         link.prop_map(|(latency_ns, loss, jitter_ns, duplicate, bits_per_second)| {
-            Action::Link(Link { from: 1, to: 0, latency_ns, loss, jitter_ns, duplicate, bits_per_second })
+            Action::Link(Link {
+                from: 1,
+                to: 0,
+                latency_ns,
+                loss,
+                jitter_ns,
+                duplicate,
+                bits_per_second,
+                mtu: None,
+                black_hole: false,
+            })
         }),
         (member(), [ns(), ns(), ns()], any::<[bool; 2]>(), [share(), share()]).prop_map(
             |(member, [flush_ns, read_ns, write_ns], [full, stall], [fail, fail_reads])| {
-                Action::Disk(Disk { member, flush_ns, full, fail, read_ns, write_ns, fail_reads, stall })
+                Action::Disk(Disk {
+                    member,
+                    flush_ns,
+                    full,
+                    fail,
+                    read_ns,
+                    write_ns,
+                    fail_reads,
+                    stall,
+                    ..Disk::default()
+                })
             }
         ),
         (member(), ns()).prop_map(|(member, ahead_ns)| Action::Clock(Clock { member, ahead_ns, ..Clock::default() })),
@@ -168,4 +188,32 @@ fn a_branch_has_the_room_of_its_parts_and_a_typed_episode_has_not() {
 fn shortened_names_stay_apart_and_keep_their_ends() {
     let [one, other] = ["a", "b"].map(|middle| folder_name(&format!("x{0}{middle}{0}.again", "é".repeat(100))));
     assert!(one != other && one.len() <= 255 && one.starts_with("xé") && one.ends_with("é.again"));
+}
+
+#[test]
+fn faults_of_names_connections_and_paths_read_back_from_their_lines() {
+    let episode = Episode::new("e", ["a", "b"].map(|name| Member::new(name, ["x"])).into());
+    let lines = [
+        r#"lookup = { member = "a", delay = "3s", error = "servfail" }"#,
+        r#"lookup = { member = "a", stale = true }, add = true"#,
+        r#"readdress = "b""#,
+        r#"reset = "a", port = 80"#,
+        r#"partition = [["a"], ["b"]], protocol = "udp", refuse = true"#,
+        r#"link = { from = "a", to = "b", latency = "0s", loss = 0.0, mtu = 1400, black_hole = true }"#,
+        r#"disk = { member = "a", path = "/var/wal", read_only = true }"#,
+    ];
+    for line in lines {
+        assert_eq!(episode.parse_fault_line(line).unwrap().actions[0].to_line(&["a".into(), "b".into()]), line);
+    }
+    let mistakes = [
+        "lookup = { member = 'a', error = 'timeout', delay = '1s' }",
+        "lookup = { member = 'a', error = 'nxdomain', stale = true }",
+        "kill = 'a', refuse = true",
+        "reset = 'a', port = 0",
+        "partition = [['a'], ['b']], protocol = 'icmp', port = 1",
+        "link = { from = 'a', to = 'b', black_hole = true }",
+        "link = { from = 'a', to = 'b', mtu = 100 }",
+        "disk = { member = 'a', path = 'wal/*', full = true }",
+    ];
+    mistakes.iter().for_each(|line| assert!(episode.parse_fault_line(line).is_err(), "{line}"));
 }

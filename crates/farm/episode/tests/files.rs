@@ -45,12 +45,7 @@ fn a_tables_name_stands_for_its_members_in_a_partition() {
     let episode = read(&format!("{MEMBERS}{rest}")).unwrap();
     assert_eq!(
         episode.faults[0].action,
-        Action::Partition(Partition {
-            sides: vec![vec![0, 1, 2], vec![3]],
-            one_way: false,
-            port: None,
-            replace: false
-        })
+        Action::Partition(Partition { sides: vec![vec![0, 1, 2], vec![3]], ..Partition::default() })
     );
 }
 
@@ -198,10 +193,7 @@ fn a_one_line_fault_takes_a_tables_members_and_no_others() {
     for episode in [episode, stored, read(&alone.to_toml()).unwrap()] {
         let sides = vec![vec![1, 2], vec![3, 0]];
         let action = episode.parse_fault("partition = [['db'], ['db2', 'client']]");
-        assert_eq!(
-            action,
-            Ok(vec![Action::Partition(Partition { sides, one_way: false, port: None, replace: false })])
-        );
+        assert_eq!(action, Ok(vec![Action::Partition(Partition { sides, ..Partition::default() })]));
         assert!(episode.parse_fault("kill = 'web'").is_err());
     }
 }

@@ -3,8 +3,8 @@
 
 use crate::{Reach, run::met};
 use lockstep_api::{DrawnFaults, word};
-use lockstep_episode::{Action, Episode, Fault, Partition, SweepAction};
-use lockstep_record::Record;
+use lockstep_episode::{Action, Disk, Episode, Fault, Partition, SweepAction};
+use lockstep_record::{Record, UnmetNeed};
 
 /// Adds a run's drawn faults, by their kind and their process, path or port.
 pub fn note<'a>(
@@ -23,6 +23,8 @@ pub fn note<'a>(
             Action::Partition(Partition { port: Some(port), .. }) => {
                 (format!("{} {port}", word(kind)), record.cut_ports.contains(&port))
             }
+            Action::Disk(Disk { path: Some(path), .. }) => (format!("{} {path}", word(kind)), true),
+            Action::Partition(_) | Action::Link(_) => (word(kind), !met_no_packet(fault, episode, record)),
             _ => (word(kind), true),
         };
         for member in members {
@@ -30,6 +32,15 @@ pub fn note<'a>(
         }
         drawn.note(name, is_used && met(fault));
     }
+}
+
+fn met_no_packet(fault: &Fault, episode: &Episode, record: &Record) -> bool {
+    let line = || fault.action.to_line(&Vec::from_iter(episode.members.iter().map(|member| member.name.clone())));
+    record
+        .unmet_needs
+        .iter()
+        .flatten()
+        .any(|it| it.at_ns == fault.at_ns && it.need == UnmetNeed::PACKET && it.fault == line())
 }
 
 /// What the drawn faults of an episode, or of its branch with this index, came to.

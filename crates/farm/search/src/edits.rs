@@ -32,7 +32,7 @@ pub fn keep(spans: &[Span], latency_ns: u64, stays: impl Fn(usize) -> bool) -> (
             let start = &kept[nth].start.action;
             let own = start.undoing(latency_ns).filter(|_| !ending.action.undoes(start, latency_ns));
             let action = own.unwrap_or_else(|| match ending.action {
-                Action::Wipe(_) | Action::Restart { .. } if let Action::Signal(it) = start => {
+                Action::Wipe(_) | Action::Readdress(_) | Action::Restart { .. } if let Action::Signal(it) = start => {
                     Action::Relaunch { member: it.member }
                 }
                 _ => ending.action.clone(),
@@ -133,7 +133,7 @@ fn ends(later: &Action, earlier: &Action, latency_ns: u64) -> bool {
         }
         (Action::Signal(it), _) => {
             it.signal != Signal::CONT
-                && (later.powers_on() || matches!(later, Action::Relaunch { .. } | Action::Wipe(_)))
+                && (later.powers_on() || later.boots_anew() || matches!(later, Action::Relaunch { .. }))
         }
         (Action::Corrupt(_), Action::Wipe(_)) => true,
         (Action::Clock(step), Action::Clock(back)) => {

@@ -14,6 +14,7 @@ mod line;
 #[cfg(feature = "agent")]
 mod mapping;
 mod message;
+pub mod names;
 mod page;
 mod post;
 pub mod sdk;

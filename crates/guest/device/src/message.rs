@@ -2,6 +2,7 @@
 
 use crate::{
     Cpu, Date,
+    names::{LookupFault, LookupFlaw, Moves, Whereabouts},
     service::{News, Service},
 };
 use alloc::{boxed::Box, string::String, vec::Vec};
@@ -126,6 +127,14 @@ pub enum ToGuest<'a> {
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
+    /// The conditions of one file or folder from now on, beside the disk's. They outlast a power-off.
+    PathFault { path: &'a str, fault: DiskFault },
+    /// What becomes of lookups from now on, which outlasts a power-off. Stale ones keep to what `now` says.
+    LookupFault { fault: LookupFault, now: Whereabouts },
+    /// Another member's addresses have changed. It has all that differ from those that the episode gave.
+    Moved(Moves),
+    /// Resets the connections that leave a namespace, and answers with [`FromGuest::Found`].
+    Reset { port: Option<u16> },
 }
 
 impl ToGuest<'_> {
@@ -386,6 +395,17 @@ pub enum FromGuest<'a> {
         at_ns: u64,
         why: &'a str,
     },
+    /// The first request of its kind for a path since its [`ToGuest::PathFault`].
+    PathUsed {
+        at_ns: u64,
+        request: DiskRequest,
+        path: &'a str,
+    },
+    /// The first answer that has been changed in this way since a [`ToGuest::LookupFault`].
+    LookupMet {
+        at_ns: u64,
+        flaw: LookupFlaw,
+    },
 }
 
 /// A member runs a command in another through a channel, as an outside caller does.
@@ -416,6 +436,8 @@ pub enum DiskRequest {
     Flush,
     /// For a new block, or for the number of free ones.
     Room,
+    /// Any call that a read-only file system refuses.
+    Modify,
 }
 
 /// What is wrong with a disk. Shares are in parts per million.
@@ -426,6 +448,7 @@ pub struct DiskFault {
     pub write_ns: u64,
     pub is_full: bool,
     pub is_stalled: bool,
+    pub is_read_only: bool,
     pub failing_writes: u32,
     pub failing_reads: u32,
 }

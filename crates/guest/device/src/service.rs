@@ -14,6 +14,7 @@ pub struct Service {
     pub addressing: Option<Addressing>,
     /// The other services that have stopped, and so have no names.
     pub absent: Vec<u16>,
+    pub moves: crate::names::Moves,
     pub mounts: Vec<Mount>,
     /// The user and group of its `files` at or under each path. Outer ones come first.
     pub owners: Vec<(String, [u32; 2])>,

@@ -1,22 +1,21 @@
 //! Sockets that keep message boundaries: UDP, and ICMP for `ping`.
 
 use crate::{
-    Error, MTU, Protocol, Ready, SocketId, Stack, icmp, names,
+    Error, MTU, Protocol, Ready, SocketId, Stack, icmp,
+    lookups::DNS_PORT,
     pool::{LEAST_BYTES, Share},
     socket::Role,
     wire::{self, IpPacket, Marks},
 };
 use alloc::{collections::VecDeque, vec::Vec};
 use core::net::{IpAddr, SocketAddr};
-use lockstep_routing::{
-    Audience, Reach,
-    cluster::{DOCKERS_NAME_SERVER, NAME_SERVER},
-};
+use lockstep_routing::{Audience, Reach, sizes};
 use smoltcp::wire::{IPV4_HEADER_LEN, IPV6_HEADER_LEN, UDP_HEADER_LEN};
 
 /// What a queued datagram costs of the receive buffer beyond its data. About as many fit as on Linux.
 const OVERHEAD_BYTES: usize = 768;
-const DNS_PORT: u16 = 53;
+/// No path is narrower.
+const FITS_ANY_PATH_BYTES: usize = 68;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram {
@@ -45,6 +44,8 @@ pub struct Refused {
     /// Who sent the ICMP message, and its type and code.
     pub reporter: IpAddr,
     pub cause: [u8; 2],
+    /// That of the link for which it was too large.
+    pub mtu: Option<u16>,
 }
 
 /// How to send a datagram.
@@ -57,6 +58,8 @@ pub struct Envelope {
     pub marks: Marks,
     /// It may not be cut into fragments.
     pub must_fit: bool,
+    /// Routers may cut it into fragments over IPv4, even if it fits the path as that is known.
+    pub may_be_cut: bool,
 }
 
 #[derive(Default)]
@@ -149,6 +152,7 @@ impl Stack {
         }
         let uncounted = if to.is_ipv6() && reach == Reach::Local { IPV6_HEADER_LEN } else { 0 };
         let ip_header = if to.is_ipv4() { IPV4_HEADER_LEN } else { IPV6_HEADER_LEN };
+        self.link.forget_old_paths(now_ns);
         let most_bytes = if envelope.must_fit { self.link.mtu_to(to.ip()) } else { MTU + uncounted };
         // An ICMP message comes with its own header.
         if ip_header + usize::from(protocol == Protocol::Udp) * UDP_HEADER_LEN + data.len() > most_bytes {
@@ -165,6 +169,12 @@ impl Stack {
             _ => icmp::from_program(source, to.ip(), (protocol == Protocol::Ping).then_some(port), data)?,
         };
         marks.apply(to.ip(), &mut packet);
+        if reach != Reach::Local && packet.len() > FITS_ANY_PATH_BYTES {
+            let mtu = self.link.mtu_to(to.ip());
+            if packet.len() > mtu || envelope.may_be_cut && to.is_ipv4() {
+                sizes::mark_as_fragments(&mut packet, mtu);
+            }
+        }
         let audience = Audience {
             sender: socket.options.multicast_loop || !to.ip().is_multicast(),
             others: !(source.is_loopback() || marks.hop_limit == 0),
@@ -283,9 +293,10 @@ impl Stack {
         let receivers = self.udp_receivers(from, to.port());
         if reach == Reach::Local {
             match self.best_match(receivers, from, to.ip()) {
+                Some(id) if from.port() == DNS_PORT => self.take_answer(id, Datagram::new(now_ns, from, packet, data)),
                 Some(id) => self.post(id, Datagram::new(now_ns, from, packet, data)),
-                None if [NAME_SERVER, DOCKERS_NAME_SERVER].iter().any(|it| to == (*it, DNS_PORT).into()) => {
-                    let reply = names::answer(&self.names, data).map(|reply| wire::udp(to, from, &reply));
+                None if crate::lookups::is_built_in(to) => {
+                    let reply = self.answer_query(data).map(|reply| wire::udp(to, from, &reply));
                     reply.into_iter().for_each(|reply| self.link.send(back, reply));
                 }
                 None => self.link.refuse(now_ns, back, packet),

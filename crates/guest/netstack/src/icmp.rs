@@ -24,6 +24,8 @@ struct Numbers {
 /// For IPv4 and for IPv6, the types of the two errors.
 const UNREACHABLE: [u8; 2] = [3, 1];
 const TIME_EXCEEDED: [u8; 2] = [11, 3];
+/// For each, the type and code that tell of a narrow link.
+const TOO_BIG: [[u8; 2]; 2] = [[3, 4], [2, 0]];
 
 /// Why a packet went no further.
 #[derive(Clone, Copy)]
@@ -42,6 +44,7 @@ impl Cause {
             Self::NoWay(Unreachable::Host | Unreachable::Neighbour) => (UNREACHABLE, [1, 3]),
             Self::NoWay(Unreachable::Prohibited) => (UNREACHABLE, [13, 1]),
             Self::NoWay(Unreachable::TooManyHops) => (TIME_EXCEEDED, [0, 0]),
+            Self::NoWay(Unreachable::TooBig(_)) => return Some(TOO_BIG[usize::from(address.is_ipv6())]),
             Self::Rejected(Rejection::Unreachable(code)) => (UNREACHABLE, [code; 2]),
             Self::NoWay(Unreachable::Blackhole) | Self::Rejected(Rejection::Reset) => return None,
         };
@@ -54,6 +57,7 @@ fn error_of(address: IpAddr, message: &[u8]) -> Option<Error> {
     let (&[kind, code], version) = (message.first_chunk()?, usize::from(address.is_ipv6()));
     Some(match (version, code) {
         _ if kind == TIME_EXCEEDED[version] => Error::HostUnreachable,
+        _ if [kind, code] == TOO_BIG[version] => Error::MessageTooLong,
         _ if kind != UNREACHABLE[version] => return None,
         (_, 0) | (0, 6 | 9 | 11) => Error::NetworkUnreachable,
         (0, 2) => Error::NoProtocol,
@@ -66,7 +70,8 @@ fn error_of(address: IpAddr, message: &[u8]) -> Option<Error> {
 /// Whether a message with this type and code is a refusal, which asking again will not change.
 pub fn is_lasting(address: IpAddr, [kind, code]: [u8; 2]) -> bool {
     let version = usize::from(address.is_ipv6());
-    kind == UNREACHABLE[version] && matches!((version, code), (0, 2 | 3 | 6..=10 | 13..) | (1, 1 | 4..))
+    [kind, code] == TOO_BIG[version]
+        || kind == UNREACHABLE[version] && matches!((version, code), (0, 2 | 3 | 6..=10 | 13..) | (1, 1 | 4..))
 }
 
 fn numbers(address: IpAddr) -> Numbers {
@@ -115,8 +120,12 @@ pub fn error(reporter: IpAddr, cause: Cause, packet: &IpPacket) -> Option<Vec<u8
             wire::ip(from, to, protocol, len, |start| start.copy_from_slice(&payload[..len]))
         }
     };
-    let mark = if matches!(cause, Cause::NoWay(Unreachable::Neighbour)) { NO_NEIGHBOUR } else { 0 };
-    Some(build(reporter, from, [kind, code, 0, 0, 0, 0, 0, mark], &quoted))
+    let [high, low] = match cause {
+        Cause::NoWay(Unreachable::Neighbour) => [0, NO_NEIGHBOUR],
+        Cause::NoWay(Unreachable::TooBig(mtu)) => mtu.to_be_bytes(),
+        _ => [0; 2],
+    };
+    Some(build(reporter, from, [kind, code, 0, 0, 0, 0, high, low], &quoted))
 }
 
 impl Stack {
@@ -168,6 +177,9 @@ impl Stack {
 
     fn report_error(&mut self, now_ns: u64, packet: &IpPacket, error: Error, quoted: &[u8]) -> Option<()> {
         let quoted = IpPacket::parse(quoted)?;
+        let mtu = u16::from_be_bytes(*packet.payload.get(HEADER_BYTES - 2..)?.first_chunk()?);
+        let mtu = (error == Error::MessageTooLong).then_some(mtu);
+        mtu.inspect(|mtu| self.link.narrow_path(now_ns, quoted.to, *mtu));
         if quoted.protocol == IpProtocol::Tcp {
             let &[a, b, c, d] = quoted.payload.first_chunk()?;
             let (local, remote) = ((quoted.from, u16::from_be_bytes([a, b])), (quoted.to, u16::from_be_bytes([c, d])));
@@ -178,7 +190,7 @@ impl Stack {
         let (local, remote, data) = Some(quoted).filter(|quoted| quoted.protocol == IpProtocol::Udp)?.udp()?;
         let id = self.best_match(self.udp_receivers(remote, local.port()), remote, local.ip())?;
         let (datagram, cause) = (Datagram::new(now_ns, remote, packet, data), *packet.payload.first_chunk()?);
-        self.post_refusal(id, Refused { datagram, error, reporter: packet.from, cause });
+        self.post_refusal(id, Refused { datagram, error, mtu, reporter: packet.from, cause });
         Some(())
     }
 }

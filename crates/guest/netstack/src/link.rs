@@ -7,7 +7,11 @@ use crate::{
     tcp,
     wire::IpPacket,
 };
-use alloc::{collections::VecDeque, rc::Rc, vec::Vec};
+use alloc::{
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    vec::Vec,
+};
 use core::{
     cell::{Ref, RefCell},
     net::IpAddr,
@@ -16,6 +20,12 @@ use lockstep_routing::{
     Audience, Destination, Fate, INITIAL, Namespace, NamespaceId, Packet, Reach, Rejection, Topology, Unreachable,
 };
 
+/// Linux's `mtu_expires`.
+const PATH_MTU_LASTS_NS: u64 = 600 * crate::SECOND;
+/// For IPv4 and for IPv6, the least that Linux takes a path's MTU to be.
+const LEAST_PATH_MTU: [u16; 2] = [552, 1280];
+const MAX_NARROW_PATHS: usize = 4096;
+
 pub struct Link {
     pub topology: Rc<RefCell<Topology>>,
     pub namespace: NamespaceId,
@@ -23,6 +33,8 @@ pub struct Link {
     sent: VecDeque<(Reach, Sender, Vec<u8>)>,
     pub outgoing: VecDeque<(Destination, Vec<u8>)>,
     looped: VecDeque<Vec<u8>>,
+    /// The MTUs that errors have told of, each with the time until which it holds.
+    narrow_paths: BTreeMap<IpAddr, (u16, u64)>,
 }
 
 impl From<Unreachable> for Error {
@@ -32,14 +44,15 @@ impl From<Unreachable> for Error {
             Unreachable::Host | Unreachable::Neighbour | Unreachable::TooManyHops => Self::HostUnreachable,
             Unreachable::Prohibited => Self::AccessDenied,
             Unreachable::Blackhole => Self::Invalid,
+            Unreachable::TooBig(_) => Self::MessageTooLong,
         }
     }
 }
 
 impl Link {
     pub fn new(topology: Rc<RefCell<Topology>>, namespace: NamespaceId) -> Self {
-        let (sent, outgoing, looped) = Default::default();
-        Self { topology, namespace, sent, outgoing, looped }
+        let (sent, outgoing, looped, narrow_paths) = Default::default();
+        Self { topology, namespace, sent, outgoing, looped, narrow_paths }
     }
 
     pub fn own(&self) -> Ref<'_, Namespace> {
@@ -60,10 +73,30 @@ impl Link {
         }
     }
 
-    /// That of the link that leads to an address.
+    /// That of the path to an address, as far as is known.
     pub fn mtu_to(&self, to: IpAddr) -> usize {
         let link = self.topology.borrow().link_to(self.namespace, None, to).ok();
-        link.and_then(|link| Some(self.own().link(link).ok()?.mtu as usize)).unwrap_or(MTU).min(MTU)
+        let of_path = self.narrow_paths.get(&to).map_or(MTU, |(mtu, _)| usize::from(*mtu));
+        link.and_then(|link| Some(self.own().link(link).ok()?.mtu as usize)).unwrap_or(MTU).min(of_path)
+    }
+
+    pub fn narrow_path(&mut self, now_ns: u64, to: IpAddr, mtu: u16) {
+        self.forget_old_paths(now_ns);
+        let mtu = mtu.max(LEAST_PATH_MTU[usize::from(to.is_ipv6())]);
+        if usize::from(mtu) < self.mtu_to(to) {
+            if self.narrow_paths.len() >= MAX_NARROW_PATHS {
+                self.narrow_paths.pop_first();
+            }
+            self.narrow_paths.insert(to, (mtu, now_ns + PATH_MTU_LASTS_NS));
+        }
+    }
+
+    /// Comes before a path's MTU sizes a datagram or a new connection, so it needs no timer.
+    #[inline]
+    pub fn forget_old_paths(&mut self, now_ns: u64) {
+        if !self.narrow_paths.is_empty() {
+            self.narrow_paths.retain(|_, (_, until_ns)| now_ns < *until_ns);
+        }
     }
 
     /// The address that an unbound socket sends from.
@@ -157,8 +190,10 @@ impl Link {
         let back = topology.reach(at, parsed.from);
         let mut answer = Packet::new(match cause {
             Cause::Rejected(Rejection::Reset) => tcp::reset(&parsed)?,
-            _ => icmp::error(reporter, cause, &parsed)
-                .filter(|_| may_report(&mut topology[at], now_ns, back, &parsed))?,
+            _ => icmp::error(reporter, cause, &parsed).filter(|_| {
+                matches!(cause, Cause::NoWay(Unreachable::TooBig(_)))
+                    || may_report(&mut topology[at], now_ns, back, &parsed)
+            })?,
         })?;
         answer.context = packet.context.of_answer();
         let fate = topology.send(now_ns, at, back, &mut answer);

@@ -1,7 +1,13 @@
 //! A name server that knows the members and nothing else, for programs that do not read `/etc/hosts`.
 //! It also makes any other name fail at once and for good, where silence would mean a time-out.
 
-use alloc::{collections::BTreeSet, format, rc::Rc, string::String, vec::Vec};
+use alloc::{
+    collections::{BTreeMap, BTreeSet},
+    format,
+    rc::Rc,
+    string::String,
+    vec::Vec,
+};
 use core::{cell::RefCell, net::Ipv4Addr};
 use smoltcp::wire::{DnsFlags, DnsPacket, DnsQueryType, DnsQuestion};
 
@@ -17,21 +23,36 @@ pub type Host = (Ipv4Addr, String, Vec<String>);
 /// All of a member's namespaces share it.
 pub struct Names {
     hosts: Vec<Host>,
-    /// The addresses to which no name leads for now.
-    pub absent: RefCell<BTreeSet<Ipv4Addr>>,
+    pub changes: RefCell<Changes>,
+}
+
+/// What has become of the hosts' addresses.
+#[derive(Clone, Default)]
+pub struct Changes {
+    /// Those to which no name leads for now.
+    pub absent: BTreeSet<Ipv4Addr>,
+    /// Those that have been left, each with the one that has taken its place.
+    pub moves: BTreeMap<Ipv4Addr, Ipv4Addr>,
+}
+
+impl Changes {
+    pub fn present(&self, first: Ipv4Addr) -> Ipv4Addr {
+        *self.moves.get(&first).unwrap_or(&first)
+    }
 }
 
 impl Names {
     pub fn new(hosts: Vec<Host>) -> Rc<Self> {
-        Rc::new(Self { hosts, absent: RefCell::default() })
+        Rc::new(Self { hosts, changes: RefCell::default() })
     }
 }
 
 /// What a name under `in-addr.arpa` points to: the first name of that address, in its domain if it has one.
-fn pointer(hosts: &[Host], name: &[u8]) -> Option<Vec<u8>> {
+fn pointer(hosts: &[Host], changes: &Changes, name: &[u8]) -> Option<Vec<u8>> {
     let reversed: Ipv4Addr =
         str::from_utf8(name).ok()?.to_ascii_lowercase().strip_suffix(".in-addr.arpa")?.parse().ok()?;
-    let (_, domain, names) = hosts.iter().find(|(address, ..)| address.to_bits() == reversed.to_bits().swap_bytes())?;
+    let (_, domain, names) =
+        hosts.iter().find(|(address, ..)| changes.present(*address).to_bits() == reversed.to_bits().swap_bytes())?;
     let mut encoded = Vec::new();
     for label in format!("{}.{domain}", names.first()?).split('.').filter(|label| !label.is_empty()).chain([""]) {
         encoded.push(u8::try_from(label.len()).ok().filter(|length| *length < 64)?);
@@ -40,8 +61,8 @@ fn pointer(hosts: &[Host], name: &[u8]) -> Option<Vec<u8>> {
     (encoded.len() < 256).then_some(encoded)
 }
 
-pub fn answer(names: &Names, query: &[u8]) -> Option<Vec<u8>> {
-    let (hosts, absent) = (&names.hosts, names.absent.borrow());
+pub fn answer(names: &Names, changes: &Changes, query: &[u8]) -> Option<Vec<u8>> {
+    let hosts = &names.hosts;
     let packet = DnsPacket::new_checked(query).ok().filter(|packet| !packet.flags().contains(DnsFlags::RESPONSE))?;
     let (_, question) = DnsQuestion::parse(packet.payload()).ok()?;
     let labels: Vec<&[u8]> = packet.parse_name(question.name).collect::<Result<_, _>>().ok()?;
@@ -56,9 +77,10 @@ pub fn answer(names: &Names, query: &[u8]) -> Option<Vec<u8>> {
         .iter()
         .filter(is_named)
         .map(|(address, ..)| *address)
-        .filter(|it| !absent.contains(it))
+        .filter(|it| !changes.absent.contains(it))
+        .map(|it| changes.present(it))
         .take(MAX_ADDRESSES);
-    let (kind, pointer) = (u16::from(question.type_), pointer(hosts, &name));
+    let (kind, pointer) = (u16::from(question.type_), pointer(hosts, changes, &name));
     let outcome = if named.clone().count() > 0 || pointer.is_some() { 0 } else { NO_SUCH_NAME };
     let addresses = named.filter(|_| question.type_ == DnsQueryType::A).map(|address| address.octets().to_vec());
     let records = Vec::from_iter(addresses.chain(pointer.filter(|_| kind == POINTER)));

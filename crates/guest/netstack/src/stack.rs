@@ -4,7 +4,8 @@ use crate::{
     Error, IpFamily, Options, Protocol, Ready, SocketId, State, Summary, Sysctls,
     frames::Frames,
     link::Link,
-    names::{Host, Names},
+    lookups::{Late, Lookups},
+    names::{Changes, Host, Names},
     pool::Pool,
     socket::{Claim, Role, Socket},
     tcp::{Tables, grow_receive_buffer},
@@ -36,6 +37,8 @@ pub struct Stack {
     pub(crate) link: Link,
     pub(crate) events: VecDeque<(SocketId, Ready)>,
     pub(crate) names: Rc<Names>,
+    pub lookups: Rc<RefCell<Lookups>>,
+    pub(crate) late: Late,
     pub(crate) random: fastrand::Rng,
     pub(crate) buffered_bytes: usize,
     pub(crate) tcp_pool: Pool,
@@ -68,7 +71,14 @@ impl Stack {
         let namespace = self.topology().borrow_mut().add_namespace()?;
         let link = Link::new(self.topology().clone(), namespace);
         let (tcp_pool, udp_pool) = (self.tcp_pool.clone(), self.udp_pool.clone());
-        Ok(Self { sysctls: self.sysctls.inherited(), tcp_pool, udp_pool, ..Self::on(link, self.names.clone(), seed) })
+        let lookups = self.lookups.clone();
+        Ok(Self {
+            sysctls: self.sysctls.inherited(),
+            lookups,
+            tcp_pool,
+            udp_pool,
+            ..Self::on(link, self.names.clone(), seed)
+        })
     }
 
     fn on(link: Link, names: Rc<Names>, seed: u64) -> Self {
@@ -82,6 +92,8 @@ impl Stack {
             link,
             events,
             names,
+            lookups: Rc::default(),
+            late: Late::new(),
             random: fastrand::Rng::with_seed(seed),
             buffered_bytes: 0,
             tcp_pool: Pool::default(),
@@ -89,10 +101,10 @@ impl Stack {
         }
     }
 
-    /// Takes an address's names away, or gives them back.
-    pub fn set_absent(&self, address: core::net::Ipv4Addr, is_absent: bool) {
-        let absent = &mut *self.names.absent.borrow_mut();
-        _ = if is_absent { absent.insert(address) } else { absent.remove(&address) };
+    /// Has names and routes follow what has become of the members' addresses.
+    pub fn follow(&self, changes: Changes) {
+        self.topology().borrow_mut().set_moves(changes.moves.clone());
+        self.names.changes.replace(changes);
     }
 
     /// From here on it draws other ports and sequence numbers than it would have.
@@ -109,7 +121,7 @@ impl Stack {
         self.link.namespace
     }
 
-    /// That of the link that leads to an address.
+    /// That of the path to an address, as far as is known.
     pub fn mtu_to(&self, to: IpAddr) -> usize {
         self.link.mtu_to(to.to_canonical())
     }
@@ -179,11 +191,12 @@ impl Stack {
 
     /// When [`run_timers`](Self::run_timers) must next be called.
     pub fn deadline_ns(&self) -> Option<u64> {
-        self.tcp.deadline_ns()
+        self.late.first_key_value().map(|((at_ns, _), _)| *at_ns).into_iter().chain(self.tcp.deadline_ns()).min()
     }
 
     pub fn run_timers(&mut self, now_ns: u64) {
         self.run_tcp_timers(now_ns);
+        self.hand_over_late_answers(now_ns);
         self.loop_back(now_ns);
     }
 
@@ -235,6 +248,7 @@ impl Stack {
 
     /// A TCP socket first gives [`Error::InProgress`], and its outcome when called again.
     pub fn connect(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
+        self.link.forget_old_paths(now_ns);
         let result = match self.sockets[id].role {
             Role::Datagrams(_) => self.connect_datagrams(id, now_ns, to),
             _ => self.connect_tcp(id, now_ns, to),

@@ -221,6 +221,10 @@ impl Journey<'_, '_> {
         if !self.packet.spend_hop() {
             return Err(Fate::Bounces(at, Unreachable::TooManyHops));
         }
+        let (bytes, mtu) = (self.packet.bytes(), self.topology.link((at, way.link)).mtu as usize);
+        if bytes.len() > mtu && crate::sizes::least_mtu(bytes) > Some(mtu) {
+            return Err(Fate::Bounces(at, Unreachable::TooBig(mtu as u16)));
+        }
         self.hook(at, Hook::Forward, link, way.link).and(Ok(Some(way)))
     }
 

@@ -16,6 +16,7 @@ mod neighbours;
 pub mod netlink;
 mod path;
 pub mod settings;
+pub mod sizes;
 
 pub use ipnet::IpNet;
 pub use journey::{Audience, Fate};
@@ -26,6 +27,7 @@ pub use namespace::{Address, Namespace, Route, RouteKind};
 pub use path::{Destination, Reach, Unreachable};
 
 use alloc::collections::BTreeMap;
+use core::net::Ipv4Addr;
 use linux_raw_sys::errno::ENOSPC;
 use lockstep_netfilter::Netfilter;
 use lockstep_netlink::{Result, require};
@@ -54,6 +56,8 @@ pub struct Topology {
     members: u16,
     /// Empty if members have the usual addresses.
     given: cluster::Given,
+    /// Each of the members' first addresses that has been left, with the one that has taken its place.
+    moves: BTreeMap<Ipv4Addr, Ipv4Addr>,
     /// The default of `nf_conntrack_max`.
     most_connections: u32,
     random: fastrand::Rng,
@@ -73,6 +77,7 @@ impl Topology {
             member,
             members,
             given: cluster::Given::new(),
+            moves: BTreeMap::new(),
             most_connections: MOST_CONNECTIONS,
             random: fastrand::Rng::with_seed(seed),
         };
@@ -81,7 +86,7 @@ impl Topology {
     }
 
     /// Gives a new member the IPv4 addresses that it has in `given`, and a way to each of those `reached`.
-    pub fn with_addresses(mut self, given: cluster::Given, reached: impl Iterator<Item = core::net::Ipv4Addr>) -> Self {
+    pub fn with_addresses(mut self, given: cluster::Given, reached: impl Iterator<Item = Ipv4Addr>) -> Self {
         let mut namespace = cluster::initial_namespace(self.member, &given[usize::from(self.member)]);
         for address in reached.map(core::net::IpAddr::V4) {
             if !namespace.addresses().iter().any(|own| own.net.contains(&address)) {
@@ -90,6 +95,18 @@ impl Topology {
         }
         self[INITIAL] = namespace;
         Self { given, ..self }
+    }
+
+    /// From now on, members have other addresses in place of their first ones. This one's own change only as it boots.
+    pub fn set_moves(&mut self, moves: BTreeMap<Ipv4Addr, Ipv4Addr>) {
+        let changes = moves.iter().map(|(first, new)| (self.present(*first).into(), (*new).into())).collect();
+        self[INITIAL].follow_moves(&changes);
+        self.moves = moves;
+    }
+
+    /// What has taken the place of a member's first address, or else that.
+    pub fn present(&self, first: Ipv4Addr) -> Ipv4Addr {
+        *self.moves.get(&first).unwrap_or(&first)
     }
 
     /// It has only a loopback link, which is down.

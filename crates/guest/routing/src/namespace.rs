@@ -281,6 +281,20 @@ impl Namespace {
         heir.into_iter().for_each(|heir| self.route_address(heir, link));
     }
 
+    /// Changes the member's own addresses, and the routes from and to those of members. Each stays in its network.
+    pub(crate) fn follow_moves(&mut self, changes: &BTreeMap<IpAddr, IpAddr>) {
+        let moved = |ip: IpAddr| *changes.get(&ip).unwrap_or(&ip);
+        for own in self.addresses.iter_mut().filter(|address| address.is_fixed) {
+            own.net = IpNet::new_assert(moved(own.net.addr()), own.net.prefix_len());
+        }
+        for route in self.routes.iter_mut().filter(|route| route.link == crate::ETHERNET && route.gateway.is_none()) {
+            route.source = route.source.map(moved);
+            if route.net.prefix_len() == route.net.max_prefix_len() {
+                route.net = moved(route.net.addr()).into();
+            }
+        }
+    }
+
     pub(crate) fn has_address(&self, ip: IpAddr) -> bool {
         self.addresses.iter().any(|address| address.net.addr() == ip)
     }

@@ -82,7 +82,13 @@ impl Topology {
     }
 
     /// The member whose own address this is.
-    pub(crate) fn member_with(&self, address: IpAddr) -> Option<u16> {
+    pub(crate) fn member_with(&self, mut address: IpAddr) -> Option<u16> {
+        if let IpAddr::V4(v4) = address
+            && !self.moves.is_empty()
+        {
+            let first = self.moves.iter().find(|(_, present)| **present == v4).map(|(first, _)| *first);
+            address = first.or((!self.moves.contains_key(&v4)).then_some(v4))?.into();
+        }
         if address.is_ipv4() && !self.given.is_empty() {
             return self.given.iter().position(|all| all.iter().any(|(own, _)| *own == address)).map(|it| it as u16);
         }
@@ -101,7 +107,8 @@ impl Topology {
             IpAddr::V6(address) => [&[kind], &address.octets()[..]].concat(),
         };
         let [src_addr, dst_addr] = [self.member, member].map(|index| {
-            self.given.get(usize::from(index)).and_then(|all| all.first()).map_or(cluster::member_v4(index), |it| it.0)
+            let given = self.given.get(usize::from(index)).and_then(|all| all.first());
+            self.present(given.map_or(cluster::member_v4(index), |it| it.0))
         });
         let next_header = IpProtocol::from(PROTOCOL);
         let header = Ipv4Repr { src_addr, dst_addr, next_header, payload_len: payload.len(), hop_limit: 1 };

@@ -6,7 +6,7 @@ use crate::{
 };
 use alloc::{vec, vec::Vec};
 use core::net::{IpAddr, Ipv4Addr};
-use linux_raw_sys::errno::{EACCES, EHOSTUNREACH, EINVAL, ENETUNREACH};
+use linux_raw_sys::errno::{EACCES, EHOSTUNREACH, EINVAL, EMSGSIZE, ENETUNREACH};
 
 /// Whom an address stands for, as one namespace sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub enum Unreachable {
     /// Nobody is told, but for a sender in the same namespace.
     Blackhole,
     TooManyHops,
+    /// The next link has this MTU, and the packet may not be cut to fit.
+    TooBig(u16),
 }
 
 impl Unreachable {
@@ -36,6 +38,7 @@ impl Unreachable {
             Self::Host | Self::Neighbour | Self::TooManyHops => EHOSTUNREACH,
             Self::Prohibited => EACCES,
             Self::Blackhole => EINVAL,
+            Self::TooBig(_) => EMSGSIZE,
         }
     }
 }

@@ -8,7 +8,7 @@ use super::{
 };
 use lockstep_device::{DRIFT_SHIFT, Damage, Date, DiskFault, ToGuest};
 use lockstep_episode::{
-    Action, Clock, Computing, Corrupt, Disk, Fault, Link, Partition, Shutdown, Signalling, Throttle,
+    Action, Clock, Computing, Corrupt, Disk, Fault, Link, Reset, Shutdown, Signalling, Throttle, Traffic,
     limits::MAX_DURATION_NS, units::format_duration,
 };
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
@@ -38,7 +38,8 @@ impl World {
     ) -> Option<PowerLoss> {
         let member = action.member();
         let (slot, by) = (member.and_then(|member| self.slot_of(member)), Author::of(fault, source));
-        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Shutdown(_) | Action::Wipe(_))
+        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Shutdown(_))
+            || action.boots_anew()
             || action.names_what_it_needs()
         {
             slot.into_iter().for_each(|slot| self.boot_if_due(slot, at_ns));
@@ -66,6 +67,9 @@ impl World {
             _ => effect,
         };
         self.enter(fault, holder.filter(|_| by != Author::Draw).unwrap_or(by), effect);
+        if let Action::Readdress(it) = action {
+            self.readdress(it.member, at_ns);
+        }
         match self.in_force.total(action, self.plan.episode.latency_ns) {
             Action::Partition(_) | Action::Heal
                 if !ended.is_empty() || matches!(action, Action::Heal | Action::Remove(_)) =>
@@ -74,12 +78,26 @@ impl World {
                 self.in_force.partitions().for_each(|partition| self.switch.partition(&partition));
             }
             Action::Partition(partition) => self.switch.partition(&partition),
-            Action::Link(Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second }) => {
+            Action::Link(Link {
+                from,
+                to,
+                latency_ns,
+                loss,
+                jitter_ns,
+                duplicate,
+                bits_per_second,
+                mtu,
+                black_hole,
+            }) => {
                 // The zones' latency lies beneath the fault, in place of the episode's.
                 let (episode, added_ns) = (&self.plan.episode, latency_ns.saturating_sub(self.plan.episode.latency_ns));
                 let latency_ns =
                     episode.zones_latency_ns(from, to).map_or(latency_ns, |ns| (ns + added_ns).min(MAX_DURATION_NS));
-                self.switch.set_link(from, to, Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second });
+                self.switch.set_link(
+                    from,
+                    to,
+                    Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second, mtu, black_hole },
+                );
             }
             total => return self.apply_to_member(slot?, &total, at_ns),
         }
@@ -94,13 +112,19 @@ impl World {
             && episode.zones_latency_ns(from, to).is_some()
     }
 
+    /// Whether it sets or may end a link's MTU.
+    fn narrows_a_link(&self, action: &Action) -> bool {
+        let has_mtu = |action: &Action| matches!(action.plain(), Action::Link(Link { mtu: Some(_), .. }));
+        has_mtu(action) || self.in_force.beside(action).any(has_mtu)
+    }
+
     /// Gives the faults that it ends.
     fn put_in_force(&mut self, action: &Action, (at_ns, by): Origin) -> Vec<(Action, Origin)> {
         let named = action.members().into_iter().filter(|_| action.stops_or_starts() || by == Author::Draw);
         let stops = Vec::from_iter(named.flat_map(|member| self.upset(member, life::Event::Fault(action, by), at_ns)));
         if action.stops_or_starts() {
             return stops.into_iter().map(|stop| (stop.action, stop.origin)).collect();
-        } else if action.clashes_with(&Action::Heal) {
+        } else if action.clashes_with(&Action::Heal) || self.narrows_a_link(action) {
             self.collect_drops();
         }
         let ended = self.in_force.apply(action, (at_ns, by));
@@ -132,7 +156,9 @@ impl World {
             Action::Partition(_) if Self::is_void_by_itself(action) => {
                 Effect::Idle("any two of its members share a side")
             }
-            Action::Partition(Partition { port: Some(_), .. }) => Effect::Awaits(vec![Need::Packet]),
+            Action::Partition(it) if it.traffic() != Traffic::default() => Effect::Awaits(vec![Need::Packet]),
+            Action::Link(Link { mtu: Some(_), .. }) => Effect::Awaits(vec![Need::Packet]),
+            Action::Lookup(lookup) => Effect::Awaits(Need::of_lookup(&lookup)),
             Action::Disk(disk) => Effect::Awaits(Need::of_disk(&disk)),
             Action::Throttle(_) if self.plan.episode.computing == Computing::Free => Effect::Idle("computing is free"),
             _ if by.asks() => Effect::Awaits(vec![Need::Start]),
@@ -159,7 +185,13 @@ impl World {
             Action::Wipe(_) | Action::Corrupt(_) if member.is_blank => {
                 Effect::Idle("the member's disk was still blank")
             }
-            Action::Signal(_) | Action::Corrupt(_) => awaits(Need::Answer),
+            Action::Reset(_) if !is_on => Effect::Moot(WAS_OFF),
+            Action::Reset(_) if member.frozen => Effect::Moot("the member was frozen"),
+            Action::Readdress(ref it) if self.next_addresses(it.member).is_none() => {
+                Effect::Idle("the member's network had no other address free")
+            }
+            Action::Readdress(_) if is_off && life.has_launched(at_ns) && !by.asks() => awaits(Need::Up),
+            Action::Signal(_) | Action::Corrupt(_) | Action::Reset(_) => awaits(Need::Answer),
             Action::Clock(ref clock) if clock.behind_ns > 0 && self.date_after(slot, clock, at_ns).1 == 0 => {
                 Effect::Idle(NO_EARLIER_DATE)
             }
@@ -171,7 +203,7 @@ impl World {
                 _ => awaits(Need::Up),
             },
             Action::Clock(_) => Effect::Acted,
-            Action::Disk(_) | Action::Throttle(_) | Action::Add(_) | Action::Remove(_) => {
+            Action::Disk(_) | Action::Throttle(_) | Action::Lookup(_) | Action::Add(_) | Action::Remove(_) => {
                 self.effect_of_condition(action, by)
             }
             Action::Shutdown(Shutdown { reboots: false, .. })
@@ -202,6 +234,7 @@ impl World {
             | Action::Crash { .. }
             | Action::Relaunch { .. }
             | Action::Shutdown(_)
+            | Action::Readdress(_)
             | Action::Wipe(_) => Effect::Acted,
             Action::Partition(_) | Action::Heal | Action::Link(_) => unreachable!("it is no fault of a member"),
         }
@@ -241,12 +274,40 @@ impl World {
             }
             Action::Freeze { .. } => member.set_frozen(true, at_ns),
             Action::Thaw { .. } => member.set_frozen(false, at_ns),
-            Action::Disk(Disk { flush_ns, full, fail, read_ns, write_ns, fail_reads, stall, .. }) => {
+            Action::Disk(Disk {
+                flush_ns,
+                full,
+                fail,
+                read_ns,
+                write_ns,
+                fail_reads,
+                stall,
+                read_only,
+                ref path,
+                ..
+            }) => {
                 let [failing_writes, failing_reads] = [fail, fail_reads].map(|share| (share * 1e6).ceil() as u32);
-                let (is_full, is_stalled) = (full, stall);
-                let fault =
-                    DiskFault { flush_ns, read_ns, write_ns, is_full, is_stalled, failing_writes, failing_reads };
-                member.inbox.push(at_ns, &ToGuest::DiskFault(fault));
+                let (is_full, is_stalled, is_read_only) = (full, stall, read_only);
+                let fault = DiskFault {
+                    flush_ns,
+                    read_ns,
+                    write_ns,
+                    is_full,
+                    is_stalled,
+                    is_read_only,
+                    failing_writes,
+                    failing_reads,
+                };
+                let order = path.as_ref().map_or(ToGuest::DiskFault(fault), |path| ToGuest::PathFault { path, fault });
+                member.inbox.push(at_ns, &order);
+            }
+            Action::Lookup(ref lookup) => self.set_lookups(slot, lookup, at_ns),
+            Action::Reset(_) if !is_on || member.frozen => {}
+            Action::Reset(Reset { port, .. }) => member.inbox.push(at_ns, &ToGuest::Reset { port }),
+            Action::Readdress(_) if !is_on => {}
+            Action::Readdress(_) => {
+                let boots = life.is_powered(at_ns);
+                return Some(self.cut_power(slot, Some(false), boots, at_ns));
             }
             Action::Wipe(_) | Action::Corrupt(_) if member.is_blank => {}
             Action::Wipe(_) => {

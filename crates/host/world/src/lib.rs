@@ -5,6 +5,7 @@
 //! none has to ask another.
 
 mod activity;
+mod addresses;
 mod assertions;
 mod continuation;
 mod control;
@@ -50,7 +51,8 @@ use lockstep_episode::{Action, Branch, Fault, InForce};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    net::Ipv4Addr,
     sync::Arc,
 };
 use switch::Switch;
@@ -88,6 +90,8 @@ pub struct World {
     findings: Findings,
     lineage: Lineage,
     services: services::Services,
+    /// Each address of the episode's that a member has left, with the one that it has now.
+    moves: BTreeMap<Ipv4Addr, Ipv4Addr>,
 }
 
 impl World {
@@ -112,6 +116,7 @@ impl World {
             lives: episode.members.iter().map(life::Life::new).collect(),
             ledger: Default::default(),
             relaying: BTreeSet::new(),
+            moves: BTreeMap::new(),
             histories: Default::default(),
             findings: Findings::new(episode.members.len()),
             lineage,

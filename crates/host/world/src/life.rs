@@ -228,7 +228,9 @@ impl Life {
                 let (since_ns, earlier) = self.shutdown().map_or((now_ns, by), |(_, origin)| origin);
                 self.machine = Machine::ShuttingDown { boots: shutdown.reboots, origin: (since_ns, by.max(earlier)) };
             }
-            Action::Wipe(_) if is_powered => self.switch(self.shutdown().is_none_or(|(boots, _)| boots), by, now_ns),
+            _ if action.boots_anew() && is_powered => {
+                self.switch(self.shutdown().is_none_or(|(boots, _)| boots), by, now_ns)
+            }
             _ if action.powers_on() => self.switch(true, by, now_ns),
             Action::Crash { .. } if is_powered => self.end_command(false, by, now_ns),
             Action::Relaunch { .. } if is_powered => self.end_command(true, by, now_ns),

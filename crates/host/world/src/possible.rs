@@ -36,6 +36,7 @@ impl World {
             assertions: _,
             histories,
             relaying: _,
+            moves: _,
         } = self;
         let (count, here) =
             (plan.names.len(), (0..).zip(&plan.names).filter(|(index, _)| self.slot_of(*index).is_some()));

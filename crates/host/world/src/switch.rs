@@ -1,5 +1,7 @@
 //! The conditions between members, and the packets that their delays hold. It does no I/O and reads no clock.
 
+mod stopping;
+
 use lockstep_device::{BASE_LATENCY_NS, NEVER, layout::MAX_PACKET_BYTES};
 use lockstep_episode::{Action, Episode, Partition};
 use lockstep_netstack::Frames;
@@ -12,6 +14,8 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
+
+use stopping::{Cut, Drops};
 
 /// What one member can have on delayed links is shared out evenly among them, within these bounds for each.
 /// Later packets are dropped, as by a full queue.
@@ -37,6 +41,8 @@ pub struct Conditions {
     pub jitter_ns: u64,
     pub duplicate: f64,
     pub bits_per_second: Option<u64>,
+    pub mtu: Option<u16>,
+    pub black_hole: bool,
 }
 
 impl Conditions {
@@ -137,32 +143,6 @@ impl Backlog {
     }
 }
 
-/// A partition, in the form that is quick to ask.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Cut {
-    /// Each member's sides, in order.
-    sides: Vec<Vec<usize>>,
-    one_way: bool,
-    /// It cuts only what comes from or goes to this port.
-    port: Option<u16>,
-}
-
-impl Cut {
-    fn new(partition: &Partition, members: usize) -> Self {
-        let mut cut = Self { sides: vec![Vec::new(); members], one_way: partition.one_way, port: partition.port };
-        for (side, members) in partition.sides.iter().enumerate() {
-            members.iter().for_each(|member| cut.sides[usize::from(*member)].push(side));
-        }
-        cut
-    }
-
-    fn parts(&self, from: u16, to: u16) -> bool {
-        let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
-        from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
-            && !from.iter().any(|side| to.contains(side))
-    }
-}
-
 /// One host's view of the network. The sender's host decides each packet's fate, and the receiver's keeps it until its time.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Switch {
@@ -173,8 +153,10 @@ pub struct Switch {
     partitions: Vec<Cut>,
     /// Those for which a partition of one port has dropped a packet.
     pub cut_ports: BTreeSet<u16>,
-    /// The sender, receiver and port of those packets, since the partitions last changed.
-    drops: BTreeSet<(u16, u16, u16)>,
+    drops: Drops,
+    /// For the sender of the latest packet.
+    #[serde(skip)]
+    answer: Option<(u64, Vec<u8>)>,
     /// By arrival, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
@@ -200,7 +182,8 @@ impl Switch {
             members,
             partitions: Vec::new(),
             cut_ports: BTreeSet::new(),
-            drops: BTreeSet::new(),
+            drops: Drops::default(),
+            answer: None,
             delayed: BTreeMap::new(),
             delayed_count: 0,
             backlogs: BTreeMap::new(),
@@ -222,8 +205,19 @@ impl Switch {
 
     pub fn is_possible(&self, members: usize, latency_ns: u64) -> bool {
         let is_possible_link = |(&(from, to), link): (&(u16, u16), &Link)| {
-            let Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second } = link.conditions;
-            let fault = lockstep_episode::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second };
+            let Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second, mtu, black_hole } =
+                link.conditions;
+            let fault = lockstep_episode::Link {
+                from,
+                to,
+                latency_ns,
+                loss,
+                jitter_ns,
+                duplicate,
+                bits_per_second,
+                mtu,
+                black_hole,
+            };
             Action::Link(fault).validate(members).is_ok() && latency_ns >= BASE_LATENCY_NS
         };
         let adds_up = |backlog: &Backlog| {
@@ -239,7 +233,7 @@ impl Switch {
             && are_countable(&[self.delayed_count, self.changes])
             && self.links.iter().all(is_possible_link)
             && self.partitions.iter().all(|cut| cut.sides.len() == members)
-            && self.drops.iter().all(|(from, to, _)| usize::from(*from.max(to)) < members)
+            && self.drops.are_possible(members)
             && self.delayed.iter().all(is_possible_packet)
             && self.backlogs.values().all(adds_up)
     }
@@ -297,34 +291,6 @@ impl Switch {
             && self.cuts(from, to).next().is_none()
     }
 
-    pub fn cuts_all(&self, from: u16, to: u16) -> bool {
-        self.cuts(from, to).any(|cut| cut.port.is_none())
-    }
-
-    fn cuts(&self, from: u16, to: u16) -> impl Iterator<Item = &Cut> {
-        self.partitions.iter().filter(move |cut| cut.parts(from, to))
-    }
-
-    pub fn cut(&mut self, from: u16, to: u16, packet: &[u8]) -> bool {
-        let has_port = |port| lockstep_netstack::ports(packet).is_some_and(|ports| ports.contains(&port));
-        let cuts = self.partitions.iter().filter(|cut| cut.parts(from, to) && cut.port.is_none_or(has_port));
-        let note = |cut: &&Cut| {
-            self.cut_ports.extend(cut.port);
-            self.drops.extend(cut.port.map(|port| (from, to, port)));
-        };
-        cuts.inspect(note).count() > 0
-    }
-
-    /// Whether a partition of one port has dropped a packet since [`Self::forget_drops`].
-    pub fn has_dropped(&self, partition: &Partition) -> bool {
-        let cut = Cut::new(partition, self.members);
-        self.drops.iter().any(|&(from, to, port)| cut.port == Some(port) && cut.parts(from, to))
-    }
-
-    pub fn forget_drops(&mut self) {
-        self.drops.clear();
-    }
-
     /// What arrives of a packet, and when: as a rule all of it, once.
     pub fn arrivals<'a>(
         &mut self,
@@ -334,7 +300,7 @@ impl Switch {
         packet: &'a [u8],
     ) -> impl Iterator<Item = Arrival<'a>> + use<'a> {
         let (mut whole, mut pieces) = (None, Vec::new());
-        if !self.cut(from, to, packet) {
+        if self.admits(from, to, sent_ns, packet) {
             match self.links.get_mut(&(from, to)) {
                 // Only some of its packets come this way, by where turns end. So none may move its dice.
                 Some(link) if link.conditions.are_plain() => whole = Some((sent_ns + BASE_LATENCY_NS, packet.into())),
@@ -418,7 +384,7 @@ mod tests {
 
     fn cuts(sides: &[Vec<u16>], one_way: bool) -> Vec<(u16, u16)> {
         let mut switch = switch();
-        switch.partition(&Partition { sides: sides.to_vec(), one_way, port: None, replace: false });
+        switch.partition(&Partition { sides: sides.to_vec(), one_way, ..Partition::default() });
         let pairs = (0..4).flat_map(|from| (0..4).map(move |to| (from, to)));
         pairs.filter(|(from, to)| delay_ns(&mut switch, *from, *to).is_none()).collect()
     }
@@ -427,7 +393,7 @@ mod tests {
     fn a_partition_spares_members_on_no_side_and_healing_keeps_links() {
         let mut switch = switch();
         switch.set_link(0, 2, Conditions { latency_ns: BASE + 80, ..Conditions::default() });
-        switch.partition(&Partition { sides: vec![vec![0, 1], vec![2]], one_way: false, port: None, replace: false });
+        switch.partition(&Partition { sides: vec![vec![0, 1], vec![2]], ..Partition::default() });
         let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| delay_ns(&mut switch, from, to));
         assert_eq!(delays, [Some(BASE + 5), None, None, Some(BASE + 5), Some(BASE + 5)]);
         switch.heal();

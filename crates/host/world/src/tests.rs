@@ -345,8 +345,7 @@ fn a_trunk_with_an_earlier_branchs_name_waits_for_its_own_branches_restarts() {
 #[test]
 fn every_fault_that_does_nothing_is_recorded_as_such() {
     let (freeze, thaw) = (Action::Freeze { member: 0 }, Action::Thaw { member: 0 });
-    let partition =
-        Action::Partition(Partition { sides: vec![vec![0], vec![1]], one_way: false, port: None, replace: false });
+    let partition = Action::Partition(Partition { sides: vec![vec![0], vec![1]], ..Partition::default() });
     let actions = [Action::Heal, partition, Action::Heal, thaw.clone(), freeze.clone(), freeze, thaw, KILL, KILL];
     let mut world = world_with_faults(&[]);
     world.serve_timers(0);

@@ -7,6 +7,7 @@ mod flags;
 mod ledger;
 mod mounts;
 mod named_images;
+mod names;
 mod registries;
 mod services;
 mod spared;

@@ -63,10 +63,10 @@ impl<Note> InForce<Note> {
         })
     }
 
-    /// The one plain action that gives a link, a disk or a CPU all that is in force there. Any other stands for itself.
+    /// The one plain action that gives a link, a disk, a CPU or lookups all that is in force there. Any other stands for itself.
     pub fn total(&self, action: &Action, latency_ns: u64) -> Action {
         let plain = action.plain();
-        if !matches!(plain, Action::Link(_) | Action::Disk(_) | Action::Throttle(_)) {
+        if !matches!(plain, Action::Link(_) | Action::Disk(_) | Action::Throttle(_) | Action::Lookup(_)) {
             return plain;
         }
         let (added, set): (Vec<_>, Vec<_>) = self.beside(action).partition(|held| matches!(held, Action::Add(_)));
@@ -75,6 +75,7 @@ impl<Note> InForce<Note> {
             (Action::Link(total), Action::Link(added)) => Action::Link(total.plus(&added)),
             (Action::Disk(total), Action::Disk(added)) => Action::Disk(total.plus(&added)),
             (Action::Throttle(total), Action::Throttle(added)) => Action::Throttle(total.plus(&added)),
+            (Action::Lookup(total), Action::Lookup(added)) => Action::Lookup(total.plus(&added)),
             _ => unreachable!("a target has one kind of condition"),
         })
     }

@@ -12,6 +12,11 @@ use crate::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+/// From the least that every IPv4 host takes, to the largest packet.
+const MTUS: std::ops::RangeInclusive<u16> = 576..=u16::MAX;
+/// Those of IPv6's least, of WireGuard, of VXLAN and of PPPoE.
+const DRAWN_MTUS: [u16; 4] = [1280, 1420, 1450, 1492];
+
 /// The conditions of one direction between two members.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -31,6 +36,12 @@ pub struct Link {
     /// Without it, there is no limit.
     #[serde(default)]
     pub bits_per_second: Option<u64>,
+    /// A larger packet is dropped, unless it may be cut into fragments. Its sender gets an ICMP error.
+    #[serde(default)]
+    pub mtu: Option<u16>,
+    /// Its sender gets no such error.
+    #[serde(default)]
+    pub black_hole: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -52,15 +63,34 @@ pub struct LinkTable {
     duplicate: f64,
     /// Default: no limit.
     bandwidth: Option<Rate>,
+    /// The largest packet, in bytes. The sender of a larger one gets an ICMP error. Default: no limit.
+    #[schemars(range(min = 576))]
+    mtu: Option<u16>,
+    /// With `mtu`, the sender gets no error.
+    #[serde(default)]
+    black_hole: bool,
 }
 
 impl LinkTable {
     pub fn read(&self, names: &Names) -> Result<Vec<Action>, Problem> {
         let [latency_ns, jitter_ns] = [self.latency, self.jitter].map(|time| time.map_or(0, |time| time.0));
         let (loss, duplicate, bits_per_second) = (self.loss, self.duplicate, self.bandwidth.map(|rate| rate.0));
+        let (mtu, black_hole) = (self.mtu, self.black_hole);
         let mut links = Vec::new();
         for from in names.many(std::slice::from_ref(&self.from))? {
-            let one = |to| Action::Link(Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second });
+            let one = |to| {
+                Action::Link(Link {
+                    from,
+                    to,
+                    latency_ns,
+                    loss,
+                    jitter_ns,
+                    duplicate,
+                    bits_per_second,
+                    mtu,
+                    black_hole,
+                })
+            };
             links.extend(names.each(&self.to, one)?);
         }
         // A lone link from a member to itself is a mistake, and stays to be refused.
@@ -78,6 +108,9 @@ pub fn draw(mut draw: Draw) -> Action {
         SweepAction::Jitter => link.jitter_ns = draw.delay_ns(),
         SweepAction::Duplicate => link.duplicate = draw.percent(1, 100),
         SweepAction::Bandwidth => link.bits_per_second = Some(16_000 << draw.below(10)),
+        SweepAction::Mtu | SweepAction::BlackHole => {
+            (link.mtu, link.black_hole) = (Some(*draw.one_of(&DRAWN_MTUS)), draw.kind == SweepAction::BlackHole)
+        }
         _ => (link.latency_ns, link.loss) = (draw.delay_ns(), draw.percent(0, 50)),
     }
     Action::Link(link)
@@ -85,18 +118,38 @@ pub fn draw(mut draw: Draw) -> Action {
 
 impl Link {
     pub fn sound(from: u16, to: u16, latency_ns: u64) -> Self {
-        Self { from, to, latency_ns, loss: 0.0, jitter_ns: 0, duplicate: 0.0, bits_per_second: None }
+        Self {
+            from,
+            to,
+            latency_ns,
+            loss: 0.0,
+            jitter_ns: 0,
+            duplicate: 0.0,
+            bits_per_second: None,
+            mtu: None,
+            black_hole: false,
+        }
     }
 
     /// Which of its conditions are worse than those of a sound link with this latency.
-    pub(super) fn flaws(&self, latency_ns: u64) -> [bool; 5] {
+    pub(super) fn flaws(&self, latency_ns: u64) -> [bool; 6] {
         let Self { loss, jitter_ns, duplicate, bits_per_second, .. } = *self;
-        [self.latency_ns > latency_ns, loss > 0.0, jitter_ns > 0, duplicate > 0.0, bits_per_second.is_some()]
+        [
+            self.latency_ns > latency_ns,
+            loss > 0.0,
+            jitter_ns > 0,
+            duplicate > 0.0,
+            bits_per_second.is_some(),
+            self.mtu.is_some(),
+        ]
     }
 
     /// As if packets went through both.
     pub(super) fn plus(self, added: &Self) -> Self {
+        let narrow = [&self, added].into_iter().filter(|it| it.mtu.is_some()).min_by_key(|it| (it.mtu, !it.black_hole));
         Self {
+            mtu: narrow.and_then(|it| it.mtu),
+            black_hole: narrow.is_some_and(|it| it.black_hole),
             latency_ns: (self.latency_ns + added.latency_ns).min(MAX_DURATION_NS),
             loss: either_share(self.loss, added.loss),
             jitter_ns: (self.jitter_ns + added.jitter_ns).min(MAX_DURATION_NS),
@@ -121,11 +174,15 @@ impl Kind for Link {
             link.set_if(self.jitter_ns > 0, "jitter", format_duration(self.jitter_ns));
             link.set_if(self.duplicate > 0.0, "duplicate", self.duplicate);
             link.set_some("bandwidth", self.bits_per_second.map(format_rate));
+            link.set_some("mtu", self.mtu.map(i64::from));
+            link.set_if(self.black_hole, "black_hole", true);
         });
     }
 
     fn check(&self) -> Result<(), Invalid> {
-        let Self { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } = *self;
+        let Self { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second, mtu, black_hole } = *self;
+        require!(mtu.is_none_or(|mtu| MTUS.contains(&mtu)), "link", "`mtu` is too small", "use 576 or more");
+        require!(mtu.is_some() || !black_hole, "link", "`black_hole` needs an `mtu`", "add one such as mtu = 1400");
         require!(from != to, "link", "a link joins a member to itself", "name two members in `from` and `to`");
         require!(bits_per_second != Some(0), "link", "`bandwidth` is zero", "use loss = 1 to cut the link");
         require!(bits_per_second <= Some(MAX_CAP_BYTES), "link", "`bandwidth` is too high", "use up to 1000Gbit/s");
@@ -144,6 +201,8 @@ impl Kind for Link {
 
     fn drawn_as(&self) -> Option<SweepAction> {
         Some(match self {
+            Self { black_hole: true, .. } => SweepAction::BlackHole,
+            Self { mtu: Some(_), .. } => SweepAction::Mtu,
             Self { jitter_ns: 1.., .. } => SweepAction::Jitter,
             _ if self.duplicate > 0.0 => SweepAction::Duplicate,
             Self { bits_per_second: Some(_), .. } => SweepAction::Bandwidth,

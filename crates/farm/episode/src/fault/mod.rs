@@ -5,8 +5,11 @@ pub(crate) mod corrupt;
 pub(crate) mod disk;
 mod in_force;
 pub(crate) mod link;
+pub(crate) mod lookup;
 pub(crate) mod outage;
 pub(crate) mod partition;
+mod readdress;
+mod reset;
 pub(crate) mod shutdown;
 pub(crate) mod signalling;
 pub(crate) mod throttle;
@@ -17,7 +20,10 @@ pub use corrupt::Corrupt;
 pub use disk::Disk;
 pub use in_force::InForce;
 pub use link::Link;
-pub use partition::Partition;
+pub use lookup::{Lookup, LookupError};
+pub use partition::{Partition, Protocol, Traffic};
+pub use readdress::Readdress;
+pub use reset::Reset;
 pub use shutdown::Shutdown;
 pub use signalling::Signalling;
 pub use throttle::Throttle;
@@ -114,6 +120,10 @@ pub enum Action {
     Wipe(Wipe),
     Corrupt(Corrupt),
     Shutdown(Shutdown),
+    /// Replaces what becomes of the member's name lookups.
+    Lookup(Lookup),
+    Reset(Reset),
+    Readdress(Readdress),
 }
 
 /// A fault of which several can be in force in one place.
@@ -125,6 +135,7 @@ pub enum Condition {
     Link(Link),
     Disk(Disk),
     Throttle(Throttle),
+    Lookup(Lookup),
 }
 
 /// What a kind of fault says of itself.
@@ -159,6 +170,9 @@ pub(crate) enum Target {
     /// Whether a member and its processes run.
     Running(u16),
     Drift(u16),
+    Lookups(u16),
+    /// One path of a disk, by its hash.
+    Path(u16, [u8; 16]),
 }
 
 impl Fault {
@@ -190,6 +204,7 @@ impl From<Condition> for Action {
             Condition::Link(it) => Self::Link(it),
             Condition::Disk(it) => Self::Disk(it),
             Condition::Throttle(it) => Self::Throttle(it),
+            Condition::Lookup(it) => Self::Lookup(it),
         }
     }
 }
@@ -213,6 +228,9 @@ impl Action {
             Self::Wipe(it) => question(it),
             Self::Corrupt(it) => question(it),
             Self::Shutdown(it) => question(it),
+            Self::Lookup(it) => question(it),
+            Self::Reset(it) => question(it),
+            Self::Readdress(it) => question(it),
             Self::Add(_) | Self::Remove(_) => self.plain().ask(question),
         }
     }
@@ -229,6 +247,9 @@ impl Action {
             | Self::Clock(Clock { member, .. })
             | Self::Throttle(Throttle { member, .. })
             | Self::Wipe(Wipe { member })
+            | Self::Lookup(Lookup { member, .. })
+            | Self::Reset(Reset { member, .. })
+            | Self::Readdress(Readdress { member })
             | Self::Corrupt(Corrupt { member, .. })
             | Self::Shutdown(Shutdown { member, .. })
             | Self::Signal(Signalling { member, .. }) => vec![member],
@@ -238,7 +259,9 @@ impl Action {
             Self::Add(condition) | Self::Remove(condition) => match condition {
                 Condition::Partition(it) => it.sides.iter_mut().flatten().collect(),
                 Condition::Link(it) => vec![&mut it.from, &mut it.to],
-                Condition::Disk(Disk { member, .. }) | Condition::Throttle(Throttle { member, .. }) => vec![member],
+                Condition::Disk(Disk { member, .. })
+                | Condition::Throttle(Throttle { member, .. })
+                | Condition::Lookup(Lookup { member, .. }) => vec![member],
             },
         }
     }
@@ -250,6 +273,7 @@ impl Action {
             Self::Link(it) => Some(Condition::Link(it)),
             Self::Disk(it) => Some(Condition::Disk(it)),
             Self::Throttle(it) => Some(Condition::Throttle(it)),
+            Self::Lookup(it) => Some(Condition::Lookup(it)),
             _ => None,
         }
     }
@@ -302,6 +326,7 @@ impl Action {
             Some(Target::Disk(member) | Target::Cpu(member) | Target::Running(member) | Target::Drift(member)) => {
                 Some(member)
             }
+            Some(Target::Lookups(member) | Target::Path(member, _)) => Some(member),
             None => self.members().pop(),
         }
     }
@@ -311,9 +336,9 @@ impl Action {
         matches!(self.target(), Some(Target::Running(_)))
     }
 
-    /// Whether it names a process or a file, so that only the member's kernel can say if there is any.
+    /// Whether it names a process, a file or a connection, so that only the member's kernel can say if there is any.
     pub fn names_what_it_needs(&self) -> bool {
-        matches!(self, Self::Signal(_) | Self::Corrupt(_))
+        matches!(self, Self::Signal(_) | Self::Corrupt(_) | Self::Reset(_))
     }
 
     /// Whether it had to find a process, a file or a request of the disk in format 3 too.
@@ -324,6 +349,11 @@ impl Action {
     /// Whether it boots a member that is off.
     pub fn powers_on(&self) -> bool {
         matches!(self, Self::Restart { .. } | Self::Shutdown(Shutdown { reboots: true, .. }))
+    }
+
+    /// Whether it has a member that is on lose power and boot at once, and leaves one that is off as it is.
+    pub fn boots_anew(&self) -> bool {
+        matches!(self, Self::Wipe(_) | Self::Readdress(_))
     }
 
     /// Whether it ends an earlier stop of the same member.
@@ -394,6 +424,7 @@ impl Action {
         match (earlier, self) {
             (Self::Link(earlier), Self::Link(later)) => drops(&earlier.flaws(latency_ns), &later.flaws(latency_ns)),
             (Self::Disk(earlier), Self::Disk(later)) => drops(&earlier.flaws(), &later.flaws()),
+            (Self::Lookup(earlier), Self::Lookup(later)) => drops(&earlier.flaws(), &later.flaws()),
             (Self::Add(_) | Self::Freeze { .. }, _) => !self.undoes(earlier, latency_ns),
             _ => false,
         }

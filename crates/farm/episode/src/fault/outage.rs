@@ -41,7 +41,7 @@ pub fn ends(action: &Action, earlier: &Action) -> bool {
         (Action::Signal(later), Action::Signal(stop)) => {
             later.process == stop.process && [Signal::CONT, Signal::KILL].contains(&later.signal)
         }
-        (Action::Wipe(_), _) => !earlier.leaves_off(),
+        _ if action.boots_anew() => !earlier.leaves_off(),
         (Action::Kill { .. } | Action::Restart { .. } | Action::Shutdown(_) | Action::Clock(_), _)
         | (Action::Crash { .. } | Action::Relaunch { .. }, Action::Signal(_))
         | (Action::Relaunch { .. }, Action::Crash { .. })

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 
 /// Members that share a side reach each other, and members on none reach all.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Partition {
@@ -26,6 +26,29 @@ pub struct Partition {
     /// End every other partition.
     #[serde(default)]
     pub replace: bool,
+    /// Lose only packets of this protocol.
+    #[serde(default)]
+    pub protocol: Option<Protocol>,
+    /// Tell the sender of each lost packet: TCP with a reset, and any other that the port is unreachable.
+    #[serde(default)]
+    pub refuse: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Protocol {
+    Tcp,
+    Udp,
+    Icmp,
+}
+
+/// Which packets a partition stops, and how. By default it drops all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Traffic {
+    pub port: Option<u16>,
+    pub protocol: Option<Protocol>,
+    pub is_refused: bool,
 }
 
 pub struct Heal;
@@ -34,8 +57,8 @@ pub struct Heal;
 pub fn read(table: &FaultTable, names: &Names) -> [Option<Result<Vec<Action>, Problem>>; 2] {
     let partition = table.partition.as_ref().map(|sides| {
         let sides = sides.iter().map(|side| names.many(side)).collect::<Result<_, _>>()?;
-        let FaultTable { one_way, port, replace, .. } = *table;
-        Ok(vec![Action::Partition(Partition { sides, one_way, port, replace })])
+        let FaultTable { one_way, port, replace, protocol, refuse, .. } = *table;
+        Ok(vec![Action::Partition(Partition { sides, one_way, port, replace, protocol, refuse })])
     });
     [partition, (table.heal == Some(true)).then(|| Ok(vec![Action::Heal]))]
 }
@@ -54,10 +77,20 @@ pub fn draw(mut draw: Draw) -> Action {
     if one_way {
         sides.rotate_left(draw.below(2));
     }
-    Action::Partition(Partition { sides, one_way, port, replace: false })
+    let protocol = match draw.kind {
+        SweepAction::Tcp => Some(Protocol::Tcp),
+        SweepAction::Udp => Some(Protocol::Udp),
+        _ => None,
+    };
+    let refuse = draw.kind == SweepAction::Refuse;
+    Action::Partition(Partition { sides, one_way, port, replace: false, protocol, refuse })
 }
 
 impl Partition {
+    pub fn traffic(&self) -> Traffic {
+        Traffic { port: self.port, protocol: self.protocol, is_refused: self.refuse }
+    }
+
     fn is_bridge(&self, member: &u16) -> bool {
         self.sides.iter().all(|side| side.contains(member))
     }
@@ -79,12 +112,20 @@ impl Kind for Partition {
         keys.set("partition", Vec::from_iter(self.sides.iter().map(named)));
         keys.set_if(self.one_way, "one_way", true);
         keys.set_some("port", self.port.map(i64::from));
+        keys.set_word("protocol", self.protocol);
+        keys.set_if(self.refuse, "refuse", true);
         keys.set_if(self.replace, "replace", true);
     }
 
     fn check(&self) -> Result<(), Invalid> {
         let Self { sides, port, .. } = self;
         require!(*port != Some(0), "port", "`port` cannot be 0", "leave it out to cut every port");
+        require!(
+            port.is_none() || self.protocol != Some(Protocol::Icmp),
+            "port",
+            "ICMP has no ports",
+            "remove `port` or `protocol`"
+        );
         require!(
             (2..=MAX_MEMBERS).contains(&sides.len()) && sides.iter().all(|side| !side.is_empty()),
             "partition",
@@ -119,6 +160,9 @@ impl Kind for Partition {
     fn drawn_as(&self) -> Option<SweepAction> {
         Some(match self {
             Self { port: Some(_), .. } => SweepAction::Port,
+            Self { refuse: true, .. } => SweepAction::Refuse,
+            Self { protocol: Some(Protocol::Tcp), .. } => SweepAction::Tcp,
+            Self { protocol: Some(Protocol::Udp), .. } => SweepAction::Udp,
             Self { one_way: true, .. } => SweepAction::OneWay,
             _ if self.sides.first()?.iter().any(|member| self.is_bridge(member)) => SweepAction::Bridge,
             _ => SweepAction::Partition,

@@ -122,12 +122,16 @@ fn form(key: &str) -> Option<String> {
         "bandwidth" => (r#""10Mbit/s""#, ""),
         "gap" | "lasting" | "step" => (r#"["1s", "30s"]"#, ", the least and the most"),
         "kill" | "restart" | "crash" | "relaunch" | "freeze" | "thaw" | "shutdown" | "reboot" | "wipe" | "from"
-        | "to" => (r#""a""#, ", with the name of one member or one table"),
+        | "to" | "reset" | "readdress" => (r#""a""#, ", with the name of one member or one table"),
         "partition" => (r#"[["a", "b"], ["c"]]"#, ", with each side in brackets of its own"),
         "heal" | "one_way" | "replace" | "add" | "remove" | "full" | "stall" | "verdict" | "may_crash" | "optional"
-        | "expected" | "lose_unsynced" | "guest_faults" => ("true", ", with no quotes"),
+        | "expected" | "lose_unsynced" | "guest_faults" | "refuse" | "black_hole" | "stale" | "read_only" => {
+            ("true", ", with no quotes")
+        }
         "link" => (r#"{ from = "a", to = "b", latency = "80ms" }"#, ""),
         "disk" => (r#"{ member = "a", flush = "50ms" }"#, r#" in a fault, and disk = "4GiB" in a member"#),
+        "lookup" => (r#"{ member = "a", delay = "3s" }"#, ""),
+        "mtu" => ("1400", ", in bytes"),
         "clock" => (r#"{ member = "a", ahead = "30s" }"#, ""),
         "throttle" => (r#"{ member = "a", by = 10 }"#, ""),
         "signal" => (r#"{ member = "a", process = "kubelet", signal = "KILL" }"#, ""),
@@ -141,7 +145,7 @@ fn form(key: &str) -> Option<String> {
         "port" => ("2379", ", one number from 1 to 65535"),
         "ports" => ("[2379, 2380]", ""),
         "command" | "on_failure" => (r#"["sh", "-c", "a | b"]"#, ", in brackets, with each word in quotes"),
-        "results" | "follow" | "paths" => (r#"["/var/log/app.log"]"#, ""),
+        "results" | "follow" | "paths" | "disk_paths" => (r#"["/var/log/app.log"]"#, ""),
         "actions" => (r#"["kill", "partition"]"#, ""),
         "members" | "processes" | "mute" => (r#"["a", "b"]"#, ""),
         "env" | "vars" => (r#"{ NAME = "value" }"#, ", with each value in quotes"),

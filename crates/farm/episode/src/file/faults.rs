@@ -6,7 +6,7 @@ use super::{
     values::At,
 };
 use crate::{
-    Action, Episode, Fault, FaultLine, InForce, Invalid, Member, Wipe,
+    Action, Episode, Fault, FaultLine, InForce, Invalid, Member, Readdress, Reset, Wipe,
     fault::{outage, partition, shutdown},
     suggest,
 };
@@ -14,7 +14,7 @@ use serde::Deserialize;
 use std::collections::BTreeSet;
 
 const ACTIONS: &str = "kill, restart, shutdown, reboot, crash, relaunch, freeze, thaw, partition, heal, link, disk, wipe, \
-    corrupt, clock, throttle or signal";
+    corrupt, clock, throttle, signal, lookup, reset or readdress";
 /// Parsing takes some 70 times as much memory.
 const MAX_LINE_BYTES: usize = 256 << 10;
 
@@ -95,12 +95,14 @@ impl Names {
         if lose_unsynced == Some(true) && table.kill.is_none() && table.restart.is_none() {
             return refuse("lose_unsynced", "nothing powers off here", "use it with `kill` or `restart`".into());
         }
-        if (one_way || port.is_some()) && table.partition.is_none() {
-            return refuse(
-                if one_way { "one_way" } else { "port" },
-                "there is no partition here",
-                "use it with `partition`".into(),
-            );
+        let of_partition = [
+            ("one_way", one_way),
+            ("port", port.is_some() && table.reset.is_none()),
+            ("protocol", table.protocol.is_some()),
+            ("refuse", table.refuse),
+        ];
+        if let Some((key, _)) = of_partition.into_iter().find(|(_, is_set)| *is_set && table.partition.is_none()) {
+            return refuse(key, "there is no partition here", "use it with `partition`".into());
         }
         if table.replace && (table.partition.is_none() || table.add || table.remove) {
             let help = "use it with `partition`, and without `add` or `remove`";
@@ -114,6 +116,9 @@ impl Names {
         }
         let tables = [
             table.wipe.as_ref().map(|name| self.each(name, |member| Action::Wipe(Wipe { member }))),
+            table.readdress.as_ref().map(|name| self.each(name, |member| Action::Readdress(Readdress { member }))),
+            table.reset.as_ref().map(|name| self.each(name, |member| Action::Reset(Reset { member, port }))),
+            table.lookup.as_ref().map(|it| it.read(self)),
             table.corrupt.as_ref().map(|it| it.read(self)),
             table.link.as_ref().map(|it| it.read(self)),
             table.disk.as_ref().map(|it| it.read(self)),
@@ -187,7 +192,7 @@ fn added_or_removed(action: Action, table: &FaultTable) -> Result<Action, Invali
         (true, true, _) => Err(Invalid::new(key, "the fault has both `add` and `remove`", "keep one of them")),
         _ => {
             let message = format!("`{}` takes no `{key}`", action.name());
-            Err(Invalid::new(key, message, "use it with `partition`, `link`, `disk` or `throttle`"))
+            Err(Invalid::new(key, message, "use it with `partition`, `link`, `disk`, `throttle` or `lookup`"))
         }
     }
 }

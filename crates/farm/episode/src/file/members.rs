@@ -128,6 +128,7 @@ pub fn shared_settings(
         start_ns: table.start.map_or(0, |start| start.0),
         verdict: table.verdict,
         may_crash: table.may_crash,
+        restart: table.restart.as_ref().map(|policy| policy.parse().within(policy)).transpose()?.unwrap_or_default(),
         strace: table.strace,
         steps,
         has_stages: table.stages,

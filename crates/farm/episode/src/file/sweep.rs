@@ -44,6 +44,7 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names, spared: &
         mute: table.mute.clone(),
         processes: table.processes.clone(),
         ports: table.ports.clone(),
+        disk_paths: table.disk_paths.iter().map(|path| path.trim_end_matches('/').to_owned()).collect(),
         paths: table.paths.iter().map(|path| path.trim_end_matches('/').to_owned()).collect(),
     };
     if table.count == 0 {

@@ -5,10 +5,10 @@ use super::kubernetes::KubernetesTable;
 use super::test::TestTable;
 use super::values::{At, Date, Duration, Listed, OneOrMany, Size, Word};
 use crate::{
-    Computing, Service, SweepAction,
+    Computing, Protocol, Service, SweepAction,
     fault::{
-        clock::ClockTable, corrupt::CorruptTable, disk::DiskTable, link::LinkTable, signalling::SignalTable,
-        throttle::ThrottleTable,
+        clock::ClockTable, corrupt::CorruptTable, disk::DiskTable, link::LinkTable, lookup::LookupTable,
+        signalling::SignalTable, throttle::ThrottleTable,
     },
 };
 use schemars::JsonSchema;
@@ -186,6 +186,8 @@ pub struct MemberTable {
     /// Otherwise its command's own non-zero exit or fatal signal fails the episode.
     #[serde(default)]
     pub may_crash: bool,
+    /// When its command is started again after it ends: "no", "always", "on-failure" or "on-failure:3". Default: "no".
+    pub restart: Option<At<String>>,
     /// Trace its system calls.
     #[serde(default)]
     pub strace: bool,
@@ -251,8 +253,19 @@ pub struct FaultTable {
     /// With `partition`, lose only what a side sends to the sides after it.
     #[serde(default)]
     pub one_way: bool,
-    /// With `partition`, lose only TCP and UDP packets from or to this port.
+    /// With `partition`, lose only TCP and UDP packets from or to this port. With `reset`, only its connections.
     pub port: Option<u16>,
+    /// With `partition`, lose only packets of this protocol.
+    pub protocol: Option<Protocol>,
+    /// With `partition`, tell each sender at once, as a firewall's REJECT does.
+    #[serde(default)]
+    pub refuse: bool,
+    /// Reset this member's open TCP connections, at both ends.
+    pub reset: Option<At<String>>,
+    /// Replace what becomes of a member's name lookups.
+    pub lookup: Option<LookupTable>,
+    /// Give this member another IPv4 address. If it is on, it loses power and boots again.
+    pub readdress: Option<At<String>>,
     /// With `partition`, end every other partition.
     #[serde(default)]
     pub replace: bool,
@@ -283,7 +296,7 @@ pub struct FaultTable {
     pub expected: bool,
     /// With `kill` or `restart`: drop all writes that are not yet written back, or keep all. Default: the seed chooses.
     pub lose_unsynced: Option<bool>,
-    /// Lay this `partition`, `link`, `disk` or `throttle` over whatever else is in force, and replace nothing.
+    /// Lay this `partition`, `link`, `disk`, `throttle` or `lookup` over whatever else is in force, and replace nothing.
     #[serde(default)]
     pub add: bool,
     /// Take away this very fault, which was added, and leave the others.
@@ -364,6 +377,9 @@ pub struct SweepTable {
     /// The guest paths, with `*`, that the actions `corrupt` and `cut` are drawn for.
     #[serde(default)]
     pub paths: Vec<String>,
+    /// The files or folders that faults of a disk are drawn for, one at a time. Default: the whole disk.
+    #[serde(default)]
+    pub disk_paths: Vec<String>,
 }
 
 fn default_count() -> u16 {

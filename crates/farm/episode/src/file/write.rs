@@ -2,7 +2,7 @@
 
 use super::vars::{BRACE, escape};
 use crate::{
-    Action, Computing, Episode, FORMAT_VERSION, Fault, Member, Source, Warp,
+    Action, Computing, Episode, FORMAT_VERSION, Fault, Member, Restart, Source, Warp,
     units::{format_date, format_duration, format_size},
 };
 use std::collections::BTreeMap;
@@ -36,6 +36,11 @@ impl Keys {
 
     pub fn set_some(&mut self, key: &str, value: Option<impl Into<Value>>) {
         value.into_iter().for_each(|value| self.set(key, value));
+    }
+
+    /// For a choice among words.
+    pub fn set_word(&mut self, key: &str, word: Option<impl serde::Serialize>) {
+        self.set_some(key, word.map(|word| Value::try_from(word).expect("it is a word")));
     }
 
     pub fn set_table(&mut self, key: &str, fill: impl FnOnce(&mut Self)) {
@@ -97,6 +102,7 @@ impl Keys {
         self.set_if(member.start_ns > 0, "start", format_duration(member.start_ns));
         self.set_if(member.verdict, "verdict", true);
         self.set_if(member.may_crash, "may_crash", true);
+        self.set_if(member.restart != Restart::No, "restart", member.restart.to_string());
         self.set_if(member.strace, "strace", true);
         self.set_if(member.has_stages, "stages", true);
         self.set_some("image_name", member.image_name.clone());

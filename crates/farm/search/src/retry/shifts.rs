@@ -207,7 +207,10 @@ fn harsher(episode: &Episode, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], tu
 fn resize(mut plan: Plan, sweep: &Sweep, episode: &Episode, turn: u32) -> Option<Plan> {
     let (mut random, mut has_changed) = (Rand64::new(turn.into()), false);
     let has_size = |span: &&mut Span| {
-        matches!(span.start.action.plain(), Action::Link(_) | Action::Disk(_) | Action::Throttle(_) | Action::Clock(_))
+        matches!(
+            span.start.action.plain(),
+            Action::Link(_) | Action::Disk(_) | Action::Throttle(_) | Action::Clock(_) | Action::Lookup(_)
+        )
     };
     for span in plan.spans.iter_mut().filter(has_size) {
         let Some(kind) = kind_in(sweep, span, episode) else { continue };

@@ -86,6 +86,7 @@ pub fn renew_for_container() {
     super::volumes::empty_memory_mounts();
     run::show_own_folders();
     disk::restore_names(&machine::boot());
+    crate::net::update_hosts();
 }
 
 fn is_mounted(path: &str) -> bool {

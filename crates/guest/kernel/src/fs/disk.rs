@@ -44,6 +44,7 @@ const ETC_DEFAULTS: &[(&str, &str)] = &[
 ];
 /// For a base without PAM's settings, so that root can use `su` and `runuser`.
 const PAM_RULES: &str = "auth required pam_rootok.so\naccount required pam_permit.so\nsession required pam_permit.so\n";
+const MAX_HOSTS_BYTES: u64 = 16 << 20;
 const NAME_SERVICES: &str =
     "passwd: files\ngroup: files\nshadow: files\nhosts: files dns\nservices: files\nprotocols: files\n";
 
@@ -138,6 +139,23 @@ fn rewrite(inode: &Rc<Inode>, bytes: &[u8]) -> Result<()> {
     let (file, mut old) = (inode.regular().ok_or(Errno::EINVAL)?, vec![0; bytes.len() + 1]);
     let len = file.read(0, &mut Writer::kernel(&mut old))?;
     if old[..len] == *bytes { Ok(()) } else { file.replace(inode, bytes) }
+}
+
+/// Replaces the lines of `/etc/hosts` for which `edit` gives another. No fault of the disk is met.
+pub fn edit_hosts(edit: impl Fn(&str) -> Option<String>) -> Option<()> {
+    let inode = root().child(b"etc").ok()??.child(b"hosts").ok()??.inode().clone();
+    let file = inode.regular().filter(|file| file.size() <= MAX_HOSTS_BYTES)?;
+    let mut old = vec![0; file.size() as usize];
+    file.read(0, &mut Writer::kernel(&mut old)).ok()?;
+    let edited =
+        |line: &[u8]| str::from_utf8(line).ok().and_then(&edit).map_or_else(|| line.into(), String::into_bytes);
+    let new = Vec::from_iter(old.split(|byte| *byte == b'\n').map(edited)).join(&b'\n');
+    if new != old {
+        file.replace(&inode, &new).ok()?;
+        // Go's resolver reads it again only if this has changed.
+        inode.edit(|attributes| attributes.modified_ns = now_ns());
+    }
+    Some(())
 }
 
 fn hosts(boot: &Boot) -> String {

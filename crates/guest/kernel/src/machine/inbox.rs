@@ -232,6 +232,10 @@ fn obey(message: ToGuest) {
             sched::throttle(percent);
         }
         ToGuest::DiskFault(fault) => requests::set_fault(fault),
+        ToGuest::PathFault { path, fault } => requests::set_path_fault(path, fault),
+        ToGuest::LookupFault { fault, now } => net::set_lookup_fault(fault, now),
+        ToGuest::Moved(moves) => net::set_moves(moves),
+        ToGuest::Reset { port } => outbox::send(&FromGuest::Found(net::reset_connections(port))),
         ToGuest::Wipe => super::power::wipe(),
         ToGuest::Corrupt { path, damage, entropy } => {
             let has_spared = corrupt(path, damage, entropy);

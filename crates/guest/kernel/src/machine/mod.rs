@@ -27,11 +27,12 @@ pub use inbox::is_frozen;
 pub use init::{heir_of_init, init_requests, signal_init};
 pub use outbox::{
     astray, base_opened, base_seen, base_used, give_up_verdict, missing_file, not_replayable, notice, panicked, relay,
-    scanned, send_core, send_packet, trace, unsupported,
+    scanned, send, send_core, send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
 pub use requests::{
-    are_reads_sound, await_flush, await_turn, note_disk_use, note_shared_use, read_disk, start_flush, write_disk,
+    are_reads_sound, await_flush, await_path, await_turn, note_disk_use, note_shared_use, read_disk, start_flush,
+    write_disk,
 };
 pub use service::{is_waiting, set_sysctls, tell};
 pub use shutdown::{CALLS, fence, let_caller_shut_down_first, sysrq_trigger};

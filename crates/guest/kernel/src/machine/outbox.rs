@@ -28,7 +28,7 @@ struct Outbox {
 static OUTBOX: Global<Outbox> =
     Global::new(Outbox { open: RefCell::new(Vec::new()), full: RefCell::new(VecDeque::new()) });
 
-pub(super) fn send(message: &FromGuest) {
+pub fn send(message: &FromGuest) {
     let mut open = OUTBOX.open.borrow_mut();
     let start = open.len();
     encode(message, &mut open);

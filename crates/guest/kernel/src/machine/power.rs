@@ -51,6 +51,7 @@ pub(super) fn switch_on(boot: Boot) {
     shutdown::note_power(true);
     net::power_on();
     fs::power_on();
+    net::update_hosts();
     ns::power_on();
     vfs::follow::power_on();
     super::service::power_on();

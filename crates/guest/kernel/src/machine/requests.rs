@@ -5,7 +5,10 @@ use crate::{
     entropy,
     prelude::*,
     sched::{self, NEVER, Task, clock},
-    vfs::tree::{durability, end_flushes_by},
+    vfs::{
+        path_faults,
+        tree::{durability, end_flushes_by},
+    },
 };
 use lockstep_device::{DiskFault, DiskRequest, FromGuest};
 
@@ -26,6 +29,8 @@ enum Awaited {
     Write,
     /// The end of a stall. The disk has not taken the request, so it is not in flight.
     Turn,
+    /// The end of what a fault of one path adds.
+    Path,
     Other,
 }
 
@@ -76,7 +81,7 @@ impl Awaited {
             Self::Read => fault().read_ns.max(LEAST_READ_NS),
             Self::Write => fault().write_ns,
             Self::Turn if !fault().is_stalled => 0,
-            Self::Turn | Self::Other => NEVER,
+            Self::Turn | Self::Path | Self::Other => NEVER,
         }
     }
 }
@@ -122,7 +127,7 @@ pub fn await_flush(end_ns: u64) -> Result<()> {
 }
 
 pub fn are_reads_sound() -> bool {
-    matches!(fault(), DiskFault { read_ns: 0, failing_reads: 0, is_stalled: false, .. })
+    matches!(fault(), DiskFault { read_ns: 0, failing_reads: 0, is_stalled: false, .. }) && !path_faults::hinder_reads()
 }
 
 /// Waits for bytes that are not in the cache.
@@ -181,7 +186,24 @@ pub(super) fn set_fault(fault: DiskFault) {
     // What was due before is none of this fault's.
     REQUESTS.untold.iter().for_each(|untold| untold.set(0));
     durability::set_fault(fault);
+    path_faults::set_disk_read_only(fault.is_read_only);
     REQUESTS.untold.iter().for_each(|untold| untold.set(u8::MAX));
+}
+
+/// Those who wait for a path then look again.
+pub(super) fn set_path_fault(path: &str, new: DiskFault) {
+    super::signal_faults::count_time();
+    REQUESTS.fault.set(Some(fault()));
+    path_faults::set(path, new);
+    for waiter in REQUESTS.waiting.borrow_mut().values_mut().filter(|waiter| waiter.awaited == Awaited::Path) {
+        waiter.until_ns = clock::now();
+        waiter.task.wake();
+    }
+}
+
+/// Waits until a time, or until the faults of paths change.
+pub fn await_path(until_ns: u64) -> Result<()> {
+    wait(Awaited::Path, until_ns, drop).map(drop)
 }
 
 /// How many flushes there have been, and whether a slow one is in flight.

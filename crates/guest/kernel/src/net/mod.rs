@@ -7,6 +7,7 @@ mod cuts;
 mod inet;
 mod interfaces;
 mod message;
+mod names;
 mod netlink;
 mod network;
 mod options;
@@ -16,8 +17,9 @@ mod socket;
 mod unix;
 
 pub use cuts::hear_cut;
+pub use names::{power_on, set_absent, set_lookup_fault, set_moves, update_hosts};
 pub use netlink::Cookie;
-pub use network::{Network, flush, is_sending, power_off, power_on, quiet_acks, receive, reseed, set_absent};
+pub use network::{Network, flush, is_sending, power_off, quiet_acks, receive, reseed, reset_connections};
 pub use proc_files::PROC_FILES;
 pub use unix::Names as UnixNames;
 
@@ -45,8 +47,10 @@ pub fn connect_local(port: u16) -> Result<Rc<OpenFile>> {
     };
     let boot = crate::machine::boot();
     let given = boot.service.addressing.as_ref().and_then(|all| all.members[usize::from(boot.index)].first());
+    let first = given.map_or(member_v4(boot.index), |own| own.0);
+    let own = network::of_machine().map_or(first, |network| network.topology.borrow().present(first));
     // The server may listen on only one of the member's addresses.
-    connect((given.map_or(member_v4(boot.index), |own| own.0), port).into())
+    connect((own, port).into())
         .or_else(|_: Errno| connect((core::net::Ipv4Addr::LOCALHOST, port).into()))
         .or_else(|_| connect((core::net::Ipv6Addr::LOCALHOST, port).into()))
         .or_else(|error| {

@@ -96,22 +96,8 @@ fn find(id: NamespaceId) -> Option<Rc<Network>> {
     if id == INITIAL { OF_MACHINE.borrow().upgrade() } else { NETWORKS.borrow().get(&id)?.upgrade() }
 }
 
-/// The services that have stopped. It outlasts the stack of a container that starts again.
-static ABSENT: Global<RefCell<Vec<u16>>> = Global::new(RefCell::new(Vec::new()));
-
-/// Comes before a boot's first stack is made.
-pub fn power_on() {
-    ABSENT.replace(machine::boot().service.absent.clone());
-}
-
-pub fn set_absent(member: u16, is_absent: bool) {
-    ABSENT.borrow_mut().retain(|other| *other != member);
-    ABSENT.borrow_mut().extend(is_absent.then_some(member));
-    if let Some((network, all)) = find(INITIAL).zip(machine::boot().service.addressing.as_ref()) {
-        for (address, _) in &all.members[usize::from(member)] {
-            network.stack.borrow().set_absent(*address, is_absent);
-        }
-    }
+pub(super) fn of_machine() -> Option<Rc<Network>> {
+    find(INITIAL)
 }
 
 impl Network {
@@ -126,7 +112,7 @@ impl Network {
         };
         let network = Self::new(stack.with_memory(boot.memory_bytes as usize));
         OF_MACHINE.replace(Rc::downgrade(&network));
-        ABSENT.take().into_iter().for_each(|member| set_absent(member, true));
+        super::names::inform(&mut network.stack.borrow_mut());
         network
     }
 
@@ -182,6 +168,7 @@ impl Network {
         self.set_timer(stack.deadline_ns().unwrap_or(NEVER).min(self.timer_ns.get()));
         self.buffered.set(stack.buffered_bytes());
         drop(stack);
+        super::names::tell_of_mishaps();
         self.count_filters();
         if !self.is_used.replace(true) {
             USED.borrow_mut().push(self.this.clone());
@@ -263,6 +250,16 @@ pub fn reseed() {
 pub fn is_sending() -> bool {
     let networks = NETWORKS.borrow().values().filter_map(Weak::upgrade).collect::<Vec<_>>();
     networks.iter().any(|it| it.with(|stack| stack.summaries(clock::now()).any(|socket| socket.send_queue > 0)))
+}
+
+/// Resets the connections that leave a namespace, or those with this port. The error says why there was none.
+pub fn reset_connections(port: Option<u16>) -> core::result::Result<(), &'static str> {
+    let networks = NETWORKS.borrow().values().filter_map(Weak::upgrade).collect::<Vec<_>>();
+    match networks.iter().map(|it| it.with(|stack| stack.reset_connections(clock::now(), port))).sum() {
+        0_usize if port.is_some() => Err("no connection with that port was open"),
+        0 => Err("no connection was open"),
+        _ => Ok(()),
+    }
 }
 
 /// Takes an IP packet from the agent. It is called outside any task.

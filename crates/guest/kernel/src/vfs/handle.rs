@@ -7,6 +7,7 @@ use super::{
     generated::{Changes, Text},
     inotify,
     listing::Listing,
+    path_faults,
     shared::{self, Guarded},
     tree::{
         Body, Inode, Listed, Regular, SECTOR_BYTES,
@@ -79,6 +80,7 @@ pub fn await_faulty_disk(open: &OpenFile, offset: Option<u64>, len: usize) -> Re
     let Some(file) = handle.inode().regular().filter(|file| start < file.size() && len > 0) else { return Ok(()) };
     let range = start..start.saturating_add(len as u64).min(file.size());
     shared::note_request(handle.inode(), DiskRequest::Read);
+    path_faults::before_read(handle.path.as_last_seen(), || file.is_cached(&range))?;
     if machine::are_reads_sound() || !handle.inode().volume.is_disk() { Ok(()) } else { file.fetch(&range) }
 }
 
@@ -99,13 +101,14 @@ impl Handle {
 
     /// Waits for the disk, after which a range of the file outlasts a power loss.
     pub fn flush(&self, range: &Range<u64>, metadata: Metadata) -> Result<()> {
+        let must_fail = path_faults::before_flush(self.path.as_last_seen())?;
         if self.inode().volume.is_shared() {
             shared::note_flush(self.inode(), range, metadata);
         }
         if !self.inode().volume.is_disk() {
-            return Ok(());
+            return if must_fail { Err(Errno::EIO) } else { Ok(()) };
         }
-        let flushed = durability::flush(self.inode(), range, metadata);
+        let flushed = durability::flush(self.inode(), range, metadata, must_fail);
         self.inode().regular().map_or(Ok(()), |file| file.errors.report(&self.heard_errors)).and(flushed)
     }
 
@@ -125,7 +128,9 @@ impl Handle {
         if range.is_empty() || !self.inode().volume.is_disk() {
             return Ok(());
         }
-        if self.is_direct(open, start, |bytes| to.is_aligned(bytes))? {
+        let is_direct = self.is_direct(open, start, |bytes| to.is_aligned(bytes))?;
+        path_faults::before_read(self.path.as_last_seen(), || !to.is_user() || !is_direct && file.is_cached(&range))?;
+        if is_direct {
             file.evict(self.inode(), &pages_around(&range))?;
             if to.is_user() { machine::read_disk(range.end - range.start) } else { Ok(()) }
         } else if to.is_user() {
@@ -178,12 +183,14 @@ impl Handle {
         if from.remaining() == 0 {
             return Ok(0);
         }
+        path_faults::before_write(self.path.as_last_seen(), from.is_user())?;
         let may_wait = from.is_user() && self.inode().volume.is_disk();
         if may_wait {
             durability::await_room(from.remaining())?;
         }
         let start = || if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let end = || start().saturating_add(from.remaining() as u64).min(most_size());
+        path_faults::require_room(self.path.as_last_seen(), file, || start()..end())?;
         let fitting = file.make_room(|| start()..end());
         let (path, start) = (self.path.current()?, start());
         let room = (size_limit(start.saturating_add(1))? - start).min(fitting.unwrap_or(u64::MAX));
@@ -212,6 +219,7 @@ impl Handle {
         } else if is_direct {
             durability::start_write_back(self.inode());
             if may_wait {
+                path_faults::await_write(self.path.as_last_seen())?;
                 machine::write_disk()?;
             }
         }

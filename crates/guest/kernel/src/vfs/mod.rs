@@ -23,6 +23,7 @@ mod names;
 mod number;
 mod open;
 mod path;
+pub mod path_faults;
 mod protection;
 pub mod sdk_files;
 pub mod shared;

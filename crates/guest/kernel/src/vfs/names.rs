@@ -75,6 +75,9 @@ pub fn create(walk: &Walk, last: &Last, mode: u32, body: impl FnOnce(&Volume) ->
     }
     walk.who.require_writable(&last.folder)?;
     let folder = last.folder.inode_to_change()?;
+    if is_directory && super::path_faults::is_full(&last.folder) {
+        return Err(Errno::ENOSPC);
+    }
     let body = body(&folder.volume);
     let mode = match body {
         // Anyone may make a whiteout, but not where it would act as one.

@@ -139,6 +139,7 @@ fn check(walk: &Walk, found: &Path, flags: u32) -> Result<()> {
         Body::Regular(_) | Body::Text(_) if writes != 0 && found.mount.has(Flags::READ_ONLY) => {
             return Err(Errno::EROFS);
         }
+        Body::Regular(_) if writes != 0 && found.require_changeable().is_err() => return Err(Errno::EROFS),
         Body::Device(_) if found.mount.has(Flags::NO_DEVICES) => return Err(Errno::EACCES),
         Body::Text(text) if writes != 0 && !text.is_writable() => return Err(Errno::EACCES),
         _ => walk.who.require(inode, reads | writes)?,

@@ -47,7 +47,7 @@ impl Path {
 
     /// Fails on a read-only mount.
     pub fn require_changeable(&self) -> Result<()> {
-        if self.mount.has(Flags::READ_ONLY) { Err(Errno::EROFS) } else { Ok(()) }
+        if self.mount.has(Flags::READ_ONLY) { Err(Errno::EROFS) } else { super::path_faults::require_writable(self) }
     }
 
     /// The inode, for a change of its contents or attributes.

@@ -12,7 +12,7 @@ use smoltcp::wire::{TcpControl, TcpRepr};
 const PROBE_ANSWER_GAP_NS: u64 = 500 * MILLISECOND;
 
 /// What a timestamp takes of each segment.
-const OPTION_BYTES: usize = 12;
+pub(super) const OPTION_BYTES: usize = 12;
 
 /// The segment belongs to no connection that we know, and must be answered with a reset.
 pub struct Stray;

@@ -209,6 +209,19 @@ impl Connection {
         self.resend_lost(context);
     }
 
+    /// A router has told of a narrow link. What was too large goes again at once, and is no sign of congestion.
+    pub(super) fn fit_to_path(&mut self, context: &mut Context) {
+        let bytes = usize::from(self.segment_limit(context)).saturating_sub(super::input::OPTION_BYTES);
+        if (crate::frames::MIN_SEGMENT_BYTES..self.flights.segment_bytes).contains(&bytes) && !self.in_handshake() {
+            self.flights.shrink_segments(bytes);
+            if self.flights.count(Fate::Lost) > 0 {
+                (self.recovery.phase, self.recovery.end) = (Phase::TimedOut, self.send.next);
+                (self.recovery.undo, self.recovery.probed_end) = (None, None);
+            }
+            self.transmit(context);
+        }
+    }
+
     /// Sends again what was lost, as far as the window allows.
     pub(super) fn resend_lost(&mut self, context: &mut Context) {
         while self.flights.count(Fate::Lost) > 0

@@ -169,6 +169,14 @@ impl Scoreboard {
         last_ns
     }
 
+    /// Makes segments smaller, and takes for lost all that is on its way.
+    pub fn shrink_segments(&mut self, segment_bytes: usize) {
+        (self.segment_bytes, self.counts) = (segment_bytes, [0; 4]);
+        (0..self.flights.len()).for_each(|index| self.count_in(self.flights[index]));
+        self.turn(Fate::Sent, Fate::Lost);
+        self.turn(Fate::Resent, Fate::Lost);
+    }
+
     /// Gives all flights of one fate another.
     pub fn turn(&mut self, from: Fate, to: Fate) {
         self.flights.iter_mut().filter(|flight| flight.fate == from).for_each(|flight| flight.fate = to);

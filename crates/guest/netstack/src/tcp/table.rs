@@ -190,10 +190,27 @@ impl Stack {
     ) {
         let Some(id) = self.find_connection(local, remote) else { return };
         self.drive(id, now_ns, |connection, context| match connection.state {
+            _ if error == Error::MessageTooLong => connection.fit_to_path(context),
             State::SynSent if lacks_neighbour && connection.timer.retransmits < NEIGHBOUR_TRIES => {}
             State::SynSent => connection.finish(context, Some(error)),
             _ => connection.soft_error = Some(error),
         });
+    }
+
+    /// Resets both ends of each open connection to another stack, or of those with this port. Says how many there were.
+    pub fn reset_connections(&mut self, now_ns: u64, port: Option<u16>) -> usize {
+        let mut ids = alloc::vec::Vec::from_iter(self.summaries(now_ns).map(|socket| socket.id));
+        ids.retain(|id| {
+            self.connection(*id).is_some_and(|it| {
+                let is_open =
+                    matches!(it.state, State::Established | State::CloseWait | State::FinWait1 | State::FinWait2);
+                let has_port = port.is_none_or(|port| [it.local.port(), it.remote.port()].contains(&port));
+                is_open && !it.orphan && has_port && !self.link.own().owns(it.remote.ip())
+            })
+        });
+        ids.iter().for_each(|id| self.drive(*id, now_ns, |it, context| it.abort(context, Some(Error::Reset))));
+        self.loop_back(now_ns);
+        ids.len()
     }
 
     pub(crate) fn receive_tcp(&mut self, now_ns: u64, packet: &IpPacket, back: Reach) {
@@ -220,7 +237,10 @@ impl Stack {
                     connection.input(context, &segment, sent_ns, may_establish)
                 })
             }
-            None if opens => self.receive_syn(now_ns, (local, remote), &segment),
+            None if opens => {
+                self.link.forget_old_paths(now_ns);
+                self.receive_syn(now_ns, (local, remote), &segment)
+            }
             None => Err(Stray),
         };
         if outcome.is_err() && segment.control != TcpControl::Rst {

@@ -133,7 +133,9 @@ impl Stop<'_> {
         let Some(slot) = action.member().and_then(|member| self.books.world.slot_of(member)) else { return Ok(None) };
         let member = &self.books.world.members[slot];
         match action {
-            Action::Signal(_) | Action::Crash { .. } | Action::Relaunch { .. } if member.power == Power::On => {
+            Action::Signal(_) | Action::Reset(_) | Action::Crash { .. } | Action::Relaunch { .. }
+                if member.power == Power::On =>
+            {
                 self.turns.still_turn(self.books, slot)?
             }
             Action::Corrupt(_) if member.has_booted => self.turns.still_turn(self.books, slot)?,

@@ -1,7 +1,7 @@
 //! An entry for each fault that has come due, which only evidence meets.
 
 use super::{super::life::Author, Need, Waiver, World, cause_of, debt};
-use lockstep_device::{Delay, DiskRequest, NEVER, service::Doubt};
+use lockstep_device::{Delay, DiskRequest, NEVER, names::LookupFlaw, service::Doubt};
 use lockstep_episode::{Action, Fault, Shutdown, Signal, units::format_duration};
 use lockstep_record::{
     Cause, UnmetNeed,
@@ -66,7 +66,12 @@ impl Entry {
     }
 
     fn awaits_requests(&self) -> bool {
-        matches!(self.needs[..], [(Need::Request(_), _), ..])
+        matches!(self.needs[..], [(Need::Request(_) | Need::Lookup(_), _), ..])
+    }
+
+    fn awaits_requests_for(&self, member: u16, path: Option<&str>) -> bool {
+        let own_path = || if let Action::Disk(disk) = self.fault.action.plain() { disk.path } else { None };
+        self.is_of(member) && self.awaits_requests() && own_path().as_deref() == path
     }
 
     fn meet(&mut self, is_met: impl Fn(Need) -> bool, at_ns: u64) {
@@ -140,7 +145,7 @@ impl World {
         // A process that was stopped may have been killed for that.
         let only_undoes = matches!(effect, Effect::NothingToUndo(_))
             || matches!(action, Action::Heal | Action::Thaw { .. } | Action::Remove(_))
-            || matches!(action, Action::Link(_) | Action::Disk(_) | Action::Throttle(_))
+            || matches!(action, Action::Link(_) | Action::Disk(_) | Action::Throttle(_) | Action::Lookup(_))
                 && action.undoing(self.plan.episode.latency_ns).is_none()
             || matches!(action, Action::Signal(it) if it.signal == Signal::CONT);
         let waiver = (fault.optional.then_some(Waiver::Optional))
@@ -264,22 +269,36 @@ impl World {
     }
 
     pub fn hear_disk_use(&mut self, slot: usize, request: DiskRequest, is_shared: bool, at_ns: u64) {
-        let (of_format, has_verdict) = (self.waiver_of_format(), self.verdict_ns().is_some());
-        let advice = self.advice_on_sparing(slot);
-        let (index, member) = (self.members[slot].record.index, &mut self.members[slot]);
-        for entry in self.ledger.entries.iter_mut().filter(|entry| entry.is_of(index) && entry.awaits_requests()) {
-            if !is_shared {
-                let was_untouched = entry.is_untouched();
-                entry.meet(|need| need.is_met_by(request), at_ns);
-                if was_untouched && !entry.is_untouched() {
-                    member.uncount_idle_fault(entry.fault.at_ns, &entry.fault.action);
-                    entry.waiver = entry.waiver.or(of_format);
-                }
-            } else if entry.needs.iter().any(|(need, _)| need.is_evaded_by(request))
-                && of_format.is_none()
-                && !has_verdict
-            {
+        if !is_shared {
+            return self.meet_requests(slot, None, |need| need.is_met_by(request), at_ns);
+        }
+        let (is_owed, advice) =
+            (self.waiver_of_format().is_none() && self.verdict_ns().is_none(), self.advice_on_sparing(slot));
+        let index = self.members[slot].record.index;
+        for entry in self.ledger.entries.iter_mut().filter(|entry| is_owed && entry.awaits_requests_for(index, None)) {
+            if entry.needs.iter().any(|(need, _)| need.is_evaded_by(request)) {
                 entry.spare("the requests for", &advice);
+            }
+        }
+    }
+
+    pub fn hear_path_use(&mut self, slot: usize, request: DiskRequest, path: &str, at_ns: u64) {
+        self.meet_requests(slot, Some(path), |need| need.is_met_by(request), at_ns);
+    }
+
+    pub fn hear_lookup(&mut self, slot: usize, flaw: LookupFlaw, at_ns: u64) {
+        self.meet_requests(slot, None, |need| need == Need::Lookup(flaw), at_ns);
+    }
+
+    fn meet_requests(&mut self, slot: usize, path: Option<&str>, is_met: impl Fn(Need) -> bool, at_ns: u64) {
+        let (of_format, member) = (self.waiver_of_format(), &mut self.members[slot]);
+        let index = member.record.index;
+        for entry in self.ledger.entries.iter_mut().filter(|entry| entry.awaits_requests_for(index, path)) {
+            let was_untouched = entry.is_untouched();
+            entry.meet(&is_met, at_ns);
+            if was_untouched && !entry.is_untouched() {
+                member.uncount_idle_fault(entry.fault.at_ns, &entry.fault.action);
+                entry.waiver = entry.waiver.or(of_format);
             }
         }
     }
@@ -341,7 +360,7 @@ impl World {
         self.note_idle(&fault, why);
     }
 
-    /// Comes before the partitions change.
+    /// Comes before the partitions or a link's MTU change.
     pub(in super::super) fn collect_drops(&mut self) {
         let new = Vec::from_iter(self.new_drops());
         self.ledger.drops.extend(new);
@@ -351,7 +370,7 @@ impl World {
     fn is_dropping(&self, entry: &Entry) -> bool {
         entry.ended_ns.is_none()
             && entry.needs == [(Need::Packet, None)]
-            && matches!(entry.fault.action.plain(), Action::Partition(it) if self.switch.has_dropped(&it))
+            && self.switch.has_dropped(&entry.fault.action)
     }
 
     fn new_drops(&self) -> impl Iterator<Item = Evidence> {

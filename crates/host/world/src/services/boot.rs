@@ -32,6 +32,7 @@ impl World {
         let plain = device::Service {
             addressing: episode.members.iter().any(|it| it.service.is_some()).then(|| addressing(episode, index)),
             sends_news: self.services.are_used(),
+            moves: self.moves(),
             ..Default::default()
         };
         let member = &episode.members[usize::from(index)];
@@ -84,7 +85,7 @@ impl World {
         device::Service {
             is_container: true,
             hostname: service.hostname.clone(),
-            absent: self.other_services(index).into_iter().filter(|other| self.is_absent(*other)).collect(),
+            absent: self.absent_for(index),
             mounts,
             owners: service.owners.clone().into_iter().collect(),
             followed_links: self.followed_links(member),

@@ -159,7 +159,7 @@ impl World {
     }
 
     /// Tells a member, if it is this part's and is on.
-    fn order(&mut self, member: u16, at_ns: u64, message: &ToGuest) {
+    pub(super) fn order(&mut self, member: u16, at_ns: u64, message: &ToGuest) {
         if let Some(slot) = self.slot_of(member).filter(|slot| self.members[*slot].power == Power::On) {
             self.members[slot].inbox.push(at_ns, message);
         }

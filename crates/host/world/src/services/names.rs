@@ -16,7 +16,13 @@ impl World {
             && !episode.predates(4)
     }
 
-    pub(super) fn other_services(&self, member: u16) -> Vec<u16> {
+    /// The services that have no names for this member. Only another service misses any.
+    pub(in super::super) fn absent_for(&self, member: u16) -> Vec<u16> {
+        let is_service = self.plan.episode.members[usize::from(member)].service.is_some();
+        self.other_services(member).into_iter().filter(|other| is_service && self.is_absent(*other)).collect()
+    }
+
+    fn other_services(&self, member: u16) -> Vec<u16> {
         let others =
             (0..).zip(&self.plan.episode.members).filter(|(other, it)| *other != member && it.service.is_some());
         others.map(|(other, _)| other).collect()

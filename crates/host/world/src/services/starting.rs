@@ -77,10 +77,10 @@ impl State {
 
 impl World {
     pub(in super::super) fn will_restart(&self, member: u16, code: i32) -> bool {
-        match self.plan.episode.members[usize::from(member)].service.as_ref().map(|service| service.restart) {
-            None | Some(Restart::No) => false,
-            Some(Restart::Always) => true,
-            Some(Restart::OnFailure(most)) => code != 0 && self.services.states[usize::from(member)].restarts < most,
+        match self.plan.episode.members[usize::from(member)].restart_policy() {
+            Restart::No => false,
+            Restart::Always => true,
+            Restart::OnFailure(most) => code != 0 && self.services.states[usize::from(member)].restarts < most,
         }
     }
 

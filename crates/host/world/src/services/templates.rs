@@ -214,8 +214,7 @@ impl Tests {
     pub fn would_spoil(&self, action: &Action) -> bool {
         let is_hit = |command: &&Command| Some(command.member) == action.member();
         let ends_processes = action.stops_or_starts() && !matches!(action, Action::Freeze { .. } | Action::Thaw { .. });
-        (ends_processes || matches!(action, Action::Wipe(_)))
-            && self.running.values().filter(is_hit).any(|it| self.is_needed(it))
+        (ends_processes || action.boots_anew()) && self.running.values().filter(is_hit).any(|it| self.is_needed(it))
     }
 
     pub fn note_loss_of(&mut self, member: u16) {

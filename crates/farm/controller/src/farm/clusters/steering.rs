@@ -417,9 +417,12 @@ impl<'a> Steering<'a> {
         let parts = self.leader.farm().cluster(id)?.parts.len();
         // Only a member's own part can say whether a fault found anything to act on.
         let by_part = actions.into_iter().into_group_map_by(|action| match action {
-            Action::Signal(_) | Action::Corrupt(_) | Action::Wipe(_) | Action::Shutdown(_) => {
-                action.member().map_or(0, |member| part_of(member.into(), parts))
-            }
+            Action::Signal(_)
+            | Action::Corrupt(_)
+            | Action::Wipe(_)
+            | Action::Shutdown(_)
+            | Action::Reset(_)
+            | Action::Readdress(_) => action.member().map_or(0, |member| part_of(member.into(), parts)),
             _ => 0,
         });
         let calls = by_part

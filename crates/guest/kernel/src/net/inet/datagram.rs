@@ -78,6 +78,7 @@ impl Inet {
         let discovery = if destination.is_ipv4() { (SOL_IP, IP_MTU_DISCOVER) } else { (SOL_IPV6, IPV6_MTU_DISCOVER) };
         let must_fit = matches!(settings.get(discovery) as u32, IP_PMTUDISC_DO..=IP_PMTUDISC_INTERFACE)
             || (destination.is_ipv6() && settings.is_set((SOL_IPV6, IPV6_DONTFRAG)));
+        let may_be_cut = matches!(settings.get(discovery) as u32, IP_PMTUDISC_DONT | IP_PMTUDISC_INTERFACE..);
         let mut segment_bytes = settings.get((SOL_UDP, UDP_SEGMENT)) as usize;
         let mut source: IpAddr = match destination {
             // A socket that is bound on `lo` keeps its address, and its datagrams stay there anyway.
@@ -111,7 +112,7 @@ impl Inet {
             }
         }
         let source = Some(source).filter(|source| !source.is_unspecified());
-        Ok(Unsent { envelope: Envelope { to, must_fit, source, marks }, segment_bytes, bytes: Vec::new() })
+        Ok(Unsent { envelope: Envelope { to, must_fit, may_be_cut, source, marks }, segment_bytes, bytes: Vec::new() })
     }
 
     pub(super) fn receive_datagram(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
@@ -124,13 +125,14 @@ impl Inet {
     /// Reads the error queue, whose every entry is from ICMP.
     pub(super) fn receive_refusal(&self, data: &mut Writer) -> Result<Incoming> {
         let refused = self.network.with(|stack| stack.take_refused(self.id)).ok_or(Errno::EAGAIN)?;
-        let Refused { datagram, error, reporter, cause: [kind, code] } = refused;
+        let Refused { datagram, error, reporter, cause: [kind, code], mtu } = refused;
         let mut message = self.hand_over(&datagram, data)?;
         // The origin, the type and the code of a `sock_extended_err`.
         let cause = [if reporter.is_ipv4() { 2 } else { 3 }, kind, code, 0];
+        let info = [mtu.map_or(0, u32::from), 0];
         let offender = self.encode(SocketAddr::new(reporter, 0));
         let name = if self.common.kind.domain == AF_INET { (SOL_IP, IP_RECVERR) } else { (SOL_IPV6, IPV6_RECVERR) };
-        message.control.others.push((name, [(error as u32).as_bytes(), &cause, &[0; 8], &offender].concat()));
+        message.control.others.push((name, [(error as u32).as_bytes(), &cause, info.as_bytes(), &offender].concat()));
         Ok(message)
     }
 

@@ -10,6 +10,7 @@ use crate::{
         anchor::{inode_of, location_of},
         at,
         handle::{Handle, note_modified, size_limit},
+        path_faults,
         shared::{self, Uses},
         tree::{
             Body, Errors, Inode, Regular,
@@ -45,6 +46,7 @@ fn resize(target: &Path, size: u64) -> Result<()> {
     if matches!(inode.body, Body::Text(_)) {
         return Ok(());
     }
+    path_faults::require_writable(target)?;
     let file = inode.regular().ok_or(Errno::EINVAL)?;
     if size > file.size() {
         size_limit(size)?;
@@ -97,6 +99,10 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     if !keep_size && range.end > file.size() {
         size_limit(range.end)?;
     }
+    path_faults::require_writable(&target)?;
+    if mode & FALLOC_FL_PUNCH_HOLE == 0 {
+        path_faults::require_room(&target, file, || range.clone())?;
+    }
     let bytes_before = file.occupied_bytes();
     change(file, inode, range, keep_size)?;
     if inode.volume.is_shared() && file.occupied_bytes() > bytes_before {
@@ -125,6 +131,7 @@ pub fn sync_mapped(open: &OpenFile, range: Range<u64>) -> Result<()> {
 pub fn admit_stores(open: &Rc<OpenFile>, page: u64) -> Result<Range<u64>> {
     // No such mapping is of a shared volume.
     let inode = location_of(open).as_last_seen().inode().clone();
+    path_faults::require_writable(location_of(open).as_last_seen())?;
     let pages = inode.regular().ok_or(Errno::EFAULT)?.admit_stores(&inode, page)?;
     inode.touch();
     Ok(pages)
@@ -145,6 +152,8 @@ pub fn cached_around(open: &Rc<OpenFile>, page: u64) -> Range<u64> {
 
 /// Waits until the cache has some pages of a mapping.
 pub fn fetch_mapped(open: &Rc<OpenFile>, pages: &Range<u64>) -> Result<()> {
+    let is_cached = || with_cached(open, |file| file.is_cached(pages)).unwrap_or(true);
+    path_faults::before_read(location_of(open).as_last_seen(), is_cached)?;
     with_cached(open, |file| file.fetch(pages)).unwrap_or(Ok(()))
 }
 

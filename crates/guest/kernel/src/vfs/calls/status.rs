@@ -169,6 +169,7 @@ fn room(volume: &Volume) -> [u64; 4] {
 fn write_volume(path: &Path, to: Ptr<[u64; 15]>) -> Result<()> {
     let (volume, block) = (path.dentry.volume(), PAGE as u64);
     let [blocks, free, inodes, free_inodes] = room(volume);
+    let free = if crate::vfs::path_faults::is_full(path) { 0 } else { free };
     let (magic, id, flags) = (volume.kind.magic.into(), volume.device(), path.mount.flags().for_statfs());
     to.write(&[magic, block, blocks, free, free, inodes, free_inodes, id, NAME_MAX.into(), block, flags, 0, 0, 0, 0])
 }

@@ -370,8 +370,8 @@ pub enum Metadata {
 }
 
 /// Waits until a range of an inode is durable as it is now. A file's errors are recorded, for [`Errors::report`].
-pub fn flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) -> Result<()> {
-    flush_with(Some(inode), |flush, fails| {
+pub fn flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata, must_fail: bool) -> Result<()> {
+    flush_with(Some(inode), must_fail, |flush, fails| {
         let Some(file) = inode.regular() else { return !fails };
         file.watch_stores(range);
         let sent = file.send(inode, range, || fails);
@@ -386,7 +386,7 @@ pub fn flush_all() -> Result<()> {
     crate::vfs::shared::note_flush_of_all();
     // It does their work, and in the time that this takes.
     DISK.chores.borrow_mut().retain(|(at_ns, chore)| !matches!(chore, Chore::SaveAll) || *at_ns < clock::now());
-    flush_with(None, |flush, fails| {
+    flush_with(None, false, |flush, fails| {
         for inode in listed_files() {
             let Some(file) = inode.regular() else { continue };
             file.watch_stores(&WHOLE_FILE);
@@ -397,11 +397,11 @@ pub fn flush_all() -> Result<()> {
 }
 
 /// `gather` is told whether the disk fails the flush. It adds the pages, and says whether the journal is committed.
-fn flush_with(only: Option<&Rc<Inode>>, gather: impl FnOnce(&mut Flush, bool) -> bool) -> Result<()> {
+fn flush_with(only: Option<&Rc<Inode>>, must_fail: bool, gather: impl FnOnce(&mut Flush, bool) -> bool) -> Result<()> {
     require_power()?;
     machine::await_turn(DiskRequest::Flush)?;
     catch_up();
-    let (mut flush, fails) = (Flush::default(), fails());
+    let (mut flush, fails) = (Flush::default(), fails() || must_fail);
     if gather(&mut flush, fails) {
         flush.commits_to = journal::end();
         flushes::overtake_unawaited(&flush, only);

@@ -291,6 +291,10 @@ impl Regular {
         self.cache.run_around(&self.extent, page)
     }
 
+    pub fn is_cached(&self, range: &Range<u64>) -> bool {
+        self.cache.missing(&self.extent, range).is_none()
+    }
+
     /// Waits until the cache has a range.
     pub fn fetch(&self, range: &Range<u64>) -> Result<()> {
         let Some((pages, bytes)) = self.cache.missing(&self.extent, range) else { return Ok(()) };
@@ -342,7 +346,7 @@ impl Regular {
     }
 
     /// Data that is not reserved comes from the base, and has its blocks already.
-    fn lacks_blocks(&self, range: &Range<u64>) -> bool {
+    pub fn lacks_blocks(&self, range: &Range<u64>) -> bool {
         let is_data =
             |gap: &Range<u64>| self.extent.data_in(gap).first().is_some_and(|data| pages_around(data) == *gap);
         !self.allocated.borrow().gaps(&pages_around(range)).all(|gap| is_data(&gap))

@@ -145,6 +145,8 @@ impl Books {
             FromGuest::DiskUsed { at_ns, request, is_shared } => {
                 self.world.hear_disk_use(slot, request, is_shared, at_ns)
             }
+            FromGuest::PathUsed { at_ns, request, path } => self.world.hear_path_use(slot, request, path, at_ns),
+            FromGuest::LookupMet { at_ns, flaw } => self.world.hear_lookup(slot, flaw, at_ns),
             FromGuest::Awaits(delay) => self.world.hear_delay(slot, delay),
             FromGuest::Awaited { delay, at_ns } => self.world.hear_end_of_delay(slot, delay, at_ns),
             FromGuest::Stopped { at_ns } => self.world.hear_stopped(slot, at_ns),
@@ -270,6 +272,10 @@ impl Books {
                     self.barrier.send_packet(part, Packet { from, to, arrival_ns, is_quiet, bytes: bytes.into_owned() })
                 }
             }
+        }
+        if let Some((arrival_ns, answer)) = self.world.switch.take_answer() {
+            // It comes from the sender itself, since no partition may stop it.
+            self.world.receive(from, from, arrival_ns, &answer, self.barrier.now_ns());
         }
         if let Some(bytes) = self.world.switch.take_overflow() {
             self.world.note_overflow(from, to, sent_ns, bytes);

@@ -1,0 +1,157 @@
+//! Faults of one file or folder, and a disk that has turned read-only.
+//!
+//! They act as a program's call comes in, above the disk's own conditions, so write-back and `sync` do not meet them.
+
+use super::{Path, find_as_kernel, shared, tree::Regular};
+use crate::{
+    entropy, machine,
+    prelude::*,
+    process,
+    sched::{NEVER, clock},
+};
+use core::ops::Range;
+use lockstep_device::{DiskFault, DiskRequest, FromGuest};
+
+/// By path, each with a bit for each kind of request of which the agent has yet to hear. They outlast a power-off.
+static FAULTS: Global<RefCell<BTreeMap<String, (DiskFault, u8)>>> = Global::new(RefCell::new(BTreeMap::new()));
+static IS_DISK_READ_ONLY: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+pub fn set(path: &str, fault: DiskFault) {
+    match fault == DiskFault::default() {
+        true => FAULTS.borrow_mut().remove(path),
+        false => FAULTS.borrow_mut().insert(path.into(), (fault, u8::MAX)),
+    };
+}
+
+pub fn set_disk_read_only(is_read_only: bool) {
+    IS_DISK_READ_ONLY.set(is_read_only);
+}
+
+pub fn hinder_reads() -> bool {
+    FAULTS.borrow().values().any(|(fault, _)| fault.read_ns > 0 || fault.failing_reads > 0 || fault.is_stalled)
+}
+
+#[inline]
+fn are_absent() -> bool {
+    FAULTS.borrow().is_empty()
+}
+
+/// The faults that a program's request for a file meets, of which the agent is told.
+/// Their paths are looked up each time, since they may come to be later.
+#[cold]
+fn meet(file: &Path, request: DiskRequest) -> Vec<DiskFault> {
+    let volume = &file.inode().volume;
+    if process::try_current().is_none() || !(volume.is_disk() || volume.is_shared()) {
+        return Vec::new();
+    }
+    let mut paths = Vec::from_iter(FAULTS.borrow().keys().cloned());
+    // The first also holds for a bind mount of it in any namespace, and the second for what is mounted below it.
+    let holds = |top: Path| file.dentry.is_within(&top.dentry) || file.is_within(&top);
+    paths.retain(|path| find_as_kernel(path.as_bytes()).is_ok_and(holds));
+    let tell = |path: &String| {
+        let (mut faults, bit) = (FAULTS.borrow_mut(), 1 << request as u8);
+        let (fault, untold) = faults.get_mut(path)?;
+        if core::mem::replace(untold, *untold & !bit) & bit != 0 {
+            machine::send(&FromGuest::PathUsed { at_ns: clock::now(), request, path });
+        }
+        Some(*fault)
+    };
+    paths.iter().filter_map(tell).collect()
+}
+
+/// Waits out stalls and delays, and then draws whether the request fails.
+#[cold]
+fn serve(file: &Path, request: DiskRequest) -> Result<bool> {
+    let mut since_ns = clock::now();
+    loop {
+        let faults = meet(file, request);
+        let terms = |fault: &DiskFault| match request {
+            DiskRequest::Read => (fault.read_ns, fault.failing_reads),
+            DiskRequest::Write => (fault.write_ns, 0),
+            DiskRequest::Flush => (fault.flush_ns + fault.write_ns, fault.failing_writes),
+            _ => (0, fault.failing_writes),
+        };
+        let until_ns = faults.iter().map(|fault| terms(fault).0).fold(since_ns, u64::saturating_add);
+        if faults.iter().any(|fault| fault.is_stalled) {
+            machine::await_path(NEVER)?;
+            since_ns = clock::now();
+        } else if clock::now() < until_ns {
+            machine::await_path(until_ns)?;
+        } else {
+            return Ok(faults.iter().any(|fault| entropy::happens(terms(fault).1)));
+        }
+    }
+}
+
+fn require_served(file: &Path, request: DiskRequest) -> Result<()> {
+    if serve(file, request)? { Err(Errno::EIO) } else { Ok(()) }
+}
+
+/// Comes before any change of a file or a folder.
+#[inline]
+pub fn require_writable(file: &Path) -> Result<()> {
+    if (IS_DISK_READ_ONLY.get() || !are_absent()) && is_read_only(file) { Err(Errno::EROFS) } else { Ok(()) }
+}
+
+#[cold]
+fn is_read_only(file: &Path) -> bool {
+    let is_in_force = IS_DISK_READ_ONLY.get() && process::try_current().is_some();
+    if is_in_force && file.inode().volume.is_disk() {
+        machine::note_disk_use(DiskRequest::Modify);
+    } else if is_in_force {
+        shared::note_request(file.inode(), DiskRequest::Modify);
+    }
+    meet(file, DiskRequest::Modify).iter().any(|fault| fault.is_read_only)
+        || is_in_force && file.inode().volume.is_disk()
+}
+
+/// Whether a fault has taken all room there.
+#[inline]
+pub fn is_full(file: &Path) -> bool {
+    !are_absent() && meet(file, DiskRequest::Room).iter().any(|fault| fault.is_full)
+}
+
+/// Comes before a range of a file is written or allocated.
+#[inline]
+pub fn require_room(path: &Path, file: &Regular, range: impl FnOnce() -> Range<u64>) -> Result<()> {
+    let grows = |range: Range<u64>| {
+        if path.inode().volume.is_shared() { range.end > file.size() } else { file.lacks_blocks(&range) }
+    };
+    if !are_absent() && grows(range()) && is_full(path) { Err(Errno::ENOSPC) } else { Ok(()) }
+}
+
+/// Comes before a write. One that may not wait is not held by a stall.
+#[inline]
+pub fn before_write(file: &Path, may_wait: bool) -> Result<()> {
+    require_writable(file)?;
+    match (are_absent(), may_wait) {
+        (true, _) => Ok(()),
+        (false, true) => require_served(file, DiskRequest::Change),
+        (false, false) => {
+            let fails = meet(file, DiskRequest::Change).iter().any(|fault| entropy::happens(fault.failing_writes));
+            if fails { Err(Errno::EIO) } else { Ok(()) }
+        }
+    }
+}
+
+/// Comes after a write that waits for the disk, and that no flush follows.
+pub fn await_write(file: &Path) -> Result<()> {
+    if are_absent() { Ok(()) } else { require_served(file, DiskRequest::Write) }
+}
+
+/// Comes before a flush, and says whether that fails.
+#[inline]
+pub fn before_flush(file: &Path) -> Result<bool> {
+    require_writable(file)?;
+    if are_absent() { Ok(false) } else { serve(file, DiskRequest::Flush) }
+}
+
+/// Comes before a read, which needs the disk unless it `is_cached`.
+#[inline]
+pub fn before_read(file: &Path, is_cached: impl FnOnce() -> bool) -> Result<()> {
+    if are_absent() || !file.inode().volume.is_disk() || is_cached() {
+        Ok(())
+    } else {
+        require_served(file, DiskRequest::Read)
+    }
+}
