@@ -132,6 +132,18 @@ static void a_cut_shows_through_descriptors_and_mappings(void) {
     printf("%d %d %d\n", views[0][6384], views[0][7000], views[1][13000]);
 }
 
+// Nothing brings Linux's back from this, so it comes last. It has only the calls that need the journal, since Linux 6.1
+// still takes the others into its cache, and a guest refuses them.
+static void a_read_only_disk_refuses_changes(void) {
+    if (faults >= 0) set_disk(", read_only = true", NULL, NULL);
+    else OK(syscall(SYS_mount, NULL, "/work", NULL, MS_REMOUNT | MS_NOATIME, "errors=remount-ro")), OK(write(open("/sys/fs/ext4/dm-0/trigger_fs_error", O_WRONLY), "x", 1));
+#define SHOW(call) printf("%s: %s\n", #call, (call) < 0 ? strerror(errno) : "done")
+    SHOW(read_plainly()), SHOW(fsync(plain));
+    SHOW(open("table", O_RDONLY)), SHOW(open("new", O_CREAT | O_RDONLY, 0644));
+    SHOW(mkdir("folder", 0755)), SHOW(unlink("table")), SHOW(rename("table", "other"));
+    SHOW(ftruncate(plain, 1)), SHOW(fallocate(plain, 0, 0, 1 << 20)), SHOW(mkdir("/dev/shm/folder", 0755));
+}
+
 int main(void) {
     if ((faults = open("/run/lockstep/fault", O_WRONLY)) < 0) {
         command(DM_DEV_CREATE, 0, NULL, NULL), mend();
@@ -146,4 +158,5 @@ int main(void) {
     RUN(a_flipped_bit_leaves_no_other_trace);
     RUN(a_cut_shows_through_descriptors_and_mappings);
     RUN(failing_reads);
+    RUN(a_read_only_disk_refuses_changes);
 }
