@@ -135,8 +135,10 @@ static void a_cut_shows_through_descriptors_and_mappings(void) {
 // Nothing brings Linux's back from this, so it comes last. It has only the calls that need the journal, since Linux 6.1
 // still takes the others into its cache, and a guest refuses them.
 static void a_read_only_disk_refuses_changes(void) {
+    if (faults < 0) OK(syscall(SYS_mount, NULL, "/work", NULL, MS_REMOUNT | MS_NOATIME, "errors=remount-ro"));
+    OK(write_plainly());
     if (faults >= 0) set_disk(", read_only = true", NULL, NULL);
-    else OK(syscall(SYS_mount, NULL, "/work", NULL, MS_REMOUNT | MS_NOATIME, "errors=remount-ro")), OK(write(open("/sys/fs/ext4/dm-0/trigger_fs_error", O_WRONLY), "x", 1));
+    else OK(write(open("/sys/fs/ext4/dm-0/trigger_fs_error", O_WRONLY), "x", 1));
 #define SHOW(call) printf("%s: %s\n", #call, (call) < 0 ? strerror(errno) : "done")
     SHOW(read_plainly()), SHOW(fsync(plain));
     SHOW(open("table", O_RDONLY)), SHOW(open("new", O_CREAT | O_RDONLY, 0644));
