@@ -47,7 +47,7 @@ Each path is a target of its own, so that two volumes of one node can have diffe
 ## What went wrong
 
 `read_only` was meant to be ext4 after an error. Debian's Linux 6.1 under QEMU agreed on 10 of 15 calls, whether the journal was aborted by a remount or by `trigger_fs_error`.
-It lets a buffered write, a direct overwrite, an `open` for writing, `chmod` and `access` succeed, since they need no journal at once. A fault named `read_only` that takes writes would surprise, so guests refuse those five, and the manual says so.
+It lets a buffered write, a direct overwrite, an `open` for writing, `chmod` and `access` succeed, since they need no journal at once. A fault named `read_only` that takes writes would surprise, so guests refuse those five and the flush of a clean file, and the manual says so.
 
 A `reset` first gave "no answer from its member's kernel". The agent gives a kernel a turn within a stop only for the faults on its own list, apart from the world's list of those that need an answer.
 The ledger caught that as it should: the run was `incomplete`, and no pass.
