@@ -32,6 +32,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Packets that go from member to member](post.md)
 - [Which core a cluster runs on](cores.md): *partly replaced by [slow-pauses.md](slow-pauses.md)*
 - [Several cores for one cluster](lanes.md)
+- [Checkpoints of long runs](long-runs.md)
 - [A profile-guided kernel, huge pages and one host process](cheaper-turns.md)
 - [Long bursts side by side](strides.md)
 - [One boot on eight cores](promises-in-bursts.md): *partly replaced by [lanes-in-step.md](lanes-in-step.md)*

@@ -129,6 +129,7 @@ class Report(BaseModel, frozen=True):
     drawn_faults: dict[str, bool] = {}
     untried: bool = False
     skipped: bool = False
+    resumed_at_seconds: float | None = None
     assertions: list[Assertion] = []
     histories: list[HistoryReport] = []
     seed: int | None = None

@@ -35,6 +35,9 @@ pub struct Agent {
     /// The most memory for trunks that it keeps paused for later episodes [default: half of the machine's]
     #[arg(long, env = "LOCKSTEP_TRUNK_MEMORY", value_name = "SIZE", value_parser = parse_size)]
     trunk_memory: Option<u64>,
+    /// The real time between two checkpoints of a batch's episode, from which replays and later attempts start. 0s takes none
+    #[arg(long, env = "LOCKSTEP_CHECKPOINT_EVERY", value_name = "TIME", default_value = "8m", value_parser = parse_duration)]
+    checkpoint_every: u64,
     /// How long it may take after SIGTERM to move its clusters to other hosts. SIGINT or a second signal stops it at once
     #[arg(long, env = "LOCKSTEP_NOTICE", value_name = "TIME", default_value = "60s", value_parser = parse_duration)]
     notice: u64,
@@ -76,6 +79,7 @@ impl Agent {
             cores: self.cores.map(NonZero::get),
             cache_bytes: self.cache,
             trunk_bytes: self.trunk_memory,
+            checkpoint_gap: std::time::Duration::from_nanos(self.checkpoint_every),
             shelf: self.temporary.as_ref().map(|_| shelf()).unwrap_or_default(),
             trunk_shelf: trunk_shelf().filter(|_| is_temporary),
             callers_folders: callers_folders.into_iter().flatten().filter(|_| is_temporary).collect(),

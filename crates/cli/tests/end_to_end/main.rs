@@ -73,6 +73,7 @@ mod lanes;
 mod late_requests;
 mod ledger;
 mod library_loops;
+mod long_runs;
 mod long_waits;
 mod loose_ends;
 mod lost_output;

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// A branch has its trunk's date, and programs may hold that against their files, such as certificates.
 pub const MAX_AGE: Duration = Duration::from_secs(12 * 3600);
+/// A long run's checkpoint serves only that run's own later attempts and replays, which keep its date anyway.
+const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(7 * 86_400);
 /// A snapshot that is not whole by then has lost its writer.
 const MAX_WRITING_S: u64 = 600;
 /// One with no branch left serves only runs that follow a recording, and nothing says when those are over.
@@ -110,6 +112,13 @@ impl FromIterator<StoredTrunk> for Catalog {
     }
 }
 
+impl Label {
+    /// Nothing else grows from a long run's checkpoint, so it stands for its own boot.
+    fn is_checkpoint(&self) -> bool {
+        self.boot == self.id && self.past.is_some()
+    }
+}
+
 impl StoredTrunk {
     pub fn bytes(&self) -> Option<u64> {
         if let Snapshot::Whole { bytes } = self.snapshot { Some(bytes) } else { None }
@@ -122,7 +131,8 @@ impl StoredTrunk {
             (Snapshot::Whole { .. }, _) => MAX_IDLE_S,
             (Snapshot::Gone, _) => return false,
         };
-        let end_s = self.booted_s.saturating_add(MAX_AGE.as_secs()).min(self.used_s.saturating_add(idle_s));
+        let age = if self.label.is_checkpoint() { MAX_CHECKPOINT_AGE } else { MAX_AGE };
+        let end_s = self.booted_s.saturating_add(age.as_secs()).min(self.used_s.saturating_add(idle_s));
         (self.booted_s.saturating_sub(MAX_SKEW_S)..end_s).contains(&now_s)
     }
 }

@@ -360,6 +360,8 @@ pub struct LaunchSpec {
     pub own_seed: Option<u64>,
     /// If it follows a trunk's head: that one's prefix, and the cluster that booted for it.
     pub head: Option<(PrefixKey, ClusterId)>,
+    /// The earlier attempts from whose checkpoints it may go on, oldest first.
+    pub lost_attempts: Vec<ClusterId>,
     /// Otherwise nothing need be stored for other hosts.
     pub has_other_hosts: bool,
 }

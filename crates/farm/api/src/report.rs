@@ -36,6 +36,9 @@ pub struct Report {
     pub bad_input: bool,
     /// How often it was started, the attempt that gave this report included.
     pub attempts: u32,
+    /// The cluster time of the checkpoint from which that attempt went on, if it did not start afresh.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resumed_at_seconds: Option<f64>,
     pub cluster_seconds: f64,
     /// The real time of all its attempts.
     pub wall_seconds: f64,
@@ -229,7 +232,11 @@ impl Report {
             bad_input: false,
             attempts: retries.len() as u32 + 1,
             cluster_seconds: seconds(record.clock_ns),
-            wall_seconds: seconds(record.wall_ns.saturating_sub(record.shared_ns)),
+            resumed_at_seconds: record.resumed.map(|it| seconds(it.at_ns)),
+            // A lost attempt's time is added with its loss.
+            wall_seconds: seconds(
+                record.wall_ns.saturating_sub(record.resumed.map_or(record.shared_ns, |it| it.wall_ns)),
+            ),
             shared_seconds: seconds(record.shared_ns),
             boot: record.boot.clone(),
             warps: record.warps,

@@ -73,6 +73,9 @@ pub struct Record {
     /// The part of that which its trunk took, if other verdicts grow from that too.
     #[serde(default)]
     pub shared_ns: u64,
+    /// Set if it went on from a checkpoint of an attempt that was lost.
+    #[serde(default)]
+    pub resumed: Option<Resumed>,
     /// The cluster that booted. It is the same for all that grew from that boot.
     #[serde(default)]
     pub boot: Option<String>,
@@ -195,6 +198,15 @@ impl RealTime {
         self.hand_offs_ns += other.hand_offs_ns;
         self.waiting_ns += other.waiting_ns;
     }
+}
+
+/// The checkpoint from which an attempt went on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Resumed {
+    pub at_ns: u64,
+    /// The real time that earlier attempts had taken to get there.
+    pub wall_ns: u64,
 }
 
 /// Idle spells that were not skipped at once, by reason.
@@ -424,6 +436,7 @@ impl Record {
         self.wall_ns = self.wall_ns.max(other.wall_ns);
         self.shared_ns = self.shared_ns.max(other.shared_ns);
         self.boot = self.boot.or(other.boot);
+        self.resumed = self.resumed.or(other.resumed);
         self.real_time.merge(other.real_time);
         self.warps = self.warps.max(other.warps);
         self.skipped_ns = self.skipped_ns.max(other.skipped_ns);

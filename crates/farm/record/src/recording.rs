@@ -38,6 +38,8 @@ pub struct Piece {
     pub base: Vec<BaseEntry>,
     /// What they found at the paths there that they only looked up, or that are carried.
     pub looks: Vec<(Vec<u8>, Option<Look>)>,
+    /// The ids of the clusters that stored checkpoints on this run's way, oldest first.
+    pub checkpointed_runs: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,6 +232,10 @@ impl Recording {
 
     pub fn barred(&self) -> Option<&Barred> {
         self.pieces.iter().filter_map(|piece| piece.barred.as_ref()).min()
+    }
+
+    pub fn checkpointed_runs(&self) -> &[u64] {
+        &self.pieces[0].checkpointed_runs
     }
 
     pub fn member_count(&self) -> usize {

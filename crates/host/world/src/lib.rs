@@ -144,6 +144,11 @@ impl World {
         copy
     }
 
+    /// A paused copy that has the same future.
+    pub fn into_attempt(self) -> Self {
+        Self { control: Control::of_copy(), ..self }
+    }
+
     pub fn slot_of(&self, member: u16) -> Option<usize> {
         match self.plan.homes.get(usize::from(member))? {
             Home::Here { slot } => Some(*slot),

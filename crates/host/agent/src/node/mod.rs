@@ -53,6 +53,7 @@ use std::{
     net::{SocketAddr, TcpListener},
     path::PathBuf,
     sync::Arc,
+    time::Duration,
 };
 use swarm::Swarm;
 use tokio::sync::{Notify, Semaphore, mpsc};
@@ -78,6 +79,8 @@ pub struct Config {
     pub cache_bytes: u64,
     /// The most memory that kept trunks may take. By default, half of the machine's.
     pub trunk_bytes: Option<u64>,
+    /// How long a batch's cluster runs from one checkpoint to the next. With zero it takes none.
+    pub checkpoint_gap: Duration,
     /// For a temporary farm, where its caller leaves large uploads.
     pub shelf: Shelf,
     /// For a temporary farm, the folder that its trunks are stored in.
@@ -103,6 +106,7 @@ pub struct Node {
     cache: Cache,
     swarm: Arc<Swarm>,
     trunk_bytes: u64,
+    checkpoint_gap: Duration,
     store: trunks::Store,
     trunk_saves: trunks::Saves,
     sharing_costs: trunks::SharingCosts,
@@ -151,6 +155,7 @@ impl Node {
             cores,
             cache_bytes,
             trunk_bytes,
+            checkpoint_gap,
             shelf,
             trunk_shelf,
             uploads,
@@ -204,6 +209,7 @@ impl Node {
             trunk_saves: Default::default(),
             sharing_costs: Default::default(),
             trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
+            checkpoint_gap,
             agent,
             disk: Disk::new(data.work.clone(), uploads, callers_folders),
             probes: probes::Probes::start(data.work.clone())?,

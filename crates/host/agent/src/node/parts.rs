@@ -12,7 +12,7 @@ use super::{
     trunks::{Launch, Ties},
 };
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, replay::Unfit};
-use futures_util::future::{BoxFuture, Shared};
+use futures_util::future::{BoxFuture, Shared, join};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, KeepPasses, Outcome, Record, Result,
     link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
@@ -42,7 +42,8 @@ pub struct ForkLineage {
     turn: Option<Turn>,
     /// Set for a trunk that other episodes may share.
     pub prefix: Option<Prefix>,
-    /// These two are as in [`LaunchSpec`].
+    /// These three are as in [`LaunchSpec`].
+    pub lost_attempts: Vec<ClusterId>,
     pub head: Option<(PrefixKey, ClusterId)>,
     pub has_other_hosts: bool,
     /// Those on this host.
@@ -181,6 +182,7 @@ impl Node {
                 prefix,
                 own_seed,
                 head,
+                lost_attempts,
                 has_other_hosts,
             } = spec;
             let placement: Vec<_> =
@@ -226,6 +228,7 @@ impl Node {
                 prefix,
                 members,
                 head,
+                lost_attempts,
                 has_other_hosts,
                 spec: encoded,
                 _files: files,
@@ -370,7 +373,8 @@ impl Node {
         }
         let states = part.state();
         let now = if *states.borrow() == crate::State::Running { PartState::Running } else { PartState::Paused };
-        let following = self.clone().follow(id, states, held.lineage.clone());
+        let checkpoints = self.clone().keep_taking_checkpoints(id, states.clone());
+        let following = join(self.clone().follow(id, states, held.lineage.clone()), checkpoints);
         tokio::spawn(held.stay.over.clone().run_until_cancelled_owned(following));
         (held.meter, held.part) = (Meter::start(part.gauges()), Some(part));
         state.report(id, now);

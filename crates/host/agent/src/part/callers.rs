@@ -306,6 +306,10 @@ impl Callers {
                     break;
                 }
                 Request::WriteOut(answer) => drop(answer.send(books.write_out_if_room()?.map_err(Error::unwritten))),
+                Request::NoteCheckpoint { run, answer } => {
+                    books.recorder.note_checkpoint(run);
+                    let _ = answer.send(Ok(books.world.as_it_ran(&books.recorder.submitted)));
+                }
                 Request::Reading(answer) => self.unread.push((0, AtReading::IsTold, answer)),
             }
         }

@@ -8,7 +8,7 @@ use crate::{
     snapshot::Key,
 };
 use lockstep_api::moving::Fenced;
-use lockstep_episode::Branch;
+use lockstep_episode::{Branch, Episode};
 use lockstep_record::Cause;
 use lockstep_world::Ending;
 use rustix::event::{PollFd, Timespec, poll};
@@ -83,6 +83,7 @@ pub(crate) enum Request {
     Channel { channel: u64, act: ChannelAct },
     Reading(Responder<Answer>),
     WriteOut(Responder<()>),
+    NoteCheckpoint { run: u64, answer: Responder<Episode> },
     Fence(Box<FenceRequest>),
 }
 
@@ -264,6 +265,11 @@ impl Part {
             Err(Error::Ended) => Ok(()),
             written => written,
         }
+    }
+
+    /// Has its recording name a run that stores checkpoints, and gives its episode as it has run so far.
+    pub(crate) async fn note_checkpoint(&self, run: u64) -> Result<Episode, Error> {
+        self.ask(|answer| Request::NoteCheckpoint { run, answer }).await
     }
 
     /// Keeps it from running `on_failure` commands. A search has many failures, and wants the evidence of few.

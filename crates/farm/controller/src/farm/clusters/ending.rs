@@ -203,7 +203,12 @@ impl Leader {
         let mut drawn_faults = api::DrawnFaults::default();
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
-            let loss = loss.map(|loss| Loss { hosts: cluster.hosts(), wall: cluster.placed.elapsed(), ..loss });
+            let loss = loss.map(|loss| Loss {
+                cluster: Some(id),
+                hosts: cluster.hosts(),
+                wall: cluster.placed.elapsed(),
+                ..loss
+            });
             let Some(lost) = Batches::of(self).judge(farm, &batch, slot, id, loss, &mut record) else { return };
             farm.clusters[&id].weigh_lost_failures(&lost, &mut record);
             retries = lost;

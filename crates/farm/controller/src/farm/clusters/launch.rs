@@ -38,6 +38,26 @@ pub(super) fn prefix_until(episode: &Episode, until_ns: Option<u64>) -> Option<P
     Some(Prefix { points, branches: 1, stops_ns: episode.follow.as_ref().and(until_ns).map(|until_ns| [until_ns; 2]) })
 }
 
+impl Farm {
+    /// The lost attempts whose checkpoints a cluster may go on from. There are none if any of them, or its host, is in doubt.
+    fn resumable_attempts(&self, cluster: &Cluster) -> Vec<ClusterId> {
+        let Origin::Batch { batch, slot } = &cluster.origin else { return Vec::new() };
+        let is_plain =
+            cluster.parts.len() == 1 && cluster.episode.branches.is_empty() && cluster.episode.follow.is_none();
+        let queue = self
+            .batches
+            .get(batch)
+            .filter(|it| is_plain && it.record.search.is_none())
+            .and_then(|it| it.queue.as_ref());
+        let losses = queue.and_then(|queue| queue.losses.get(slot)).map_or(&[][..], Vec::as_slice);
+        let is_closed = |host: &String| self.health.why_closed(host).is_some();
+        match losses.iter().any(|loss| loss.is_doubtful() || loss.hosts.iter().any(is_closed)) {
+            true => Vec::new(),
+            false => losses.iter().filter_map(|loss| loss.cluster).collect(),
+        }
+    }
+}
+
 pub fn unexpected() -> Error {
     ErrorKind::Internal.because("an agent gave the wrong kind of answer")
 }
@@ -126,6 +146,7 @@ impl Leader {
                     prefix,
                     own_seed,
                     head,
+                    lost_attempts: farm.resumable_attempts(cluster),
                     has_other_hosts,
                 },
             )

@@ -1,6 +1,6 @@
 //! Attempts that gave no verdict.
 
-use lockstep_api::{Cause, Error, ErrorKind, Outcome, Record, Report};
+use lockstep_api::{Cause, ClusterId, Error, ErrorKind, Outcome, Record, Report};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -30,6 +30,9 @@ pub struct Loss {
     /// It had failed or timed out by the time that it was lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub had_failed: bool,
+    /// The attempt's cluster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<ClusterId>,
     /// Where the attempt ran.
     #[serde(default)]
     pub hosts: Vec<String>,
@@ -62,6 +65,7 @@ impl Loss {
             of_sick_host: false,
             failed_without: Vec::new(),
             had_failed: false,
+            cluster: None,
             hosts: Vec::new(),
             wall: Duration::ZERO,
             outgrew: false,
@@ -84,6 +88,11 @@ impl Loss {
             report.wall_seconds += loss.wall.as_secs_f64();
             report.retries.push(loss.reason);
         }
+    }
+
+    /// Whether what the attempt left behind may be why it was lost.
+    pub fn is_doubtful(&self) -> bool {
+        !self.of_host || self.of_sick_host
     }
 
     /// Whether it brings the episode nearer to being given up. An episode may be what kills or exhausts its hosts, but

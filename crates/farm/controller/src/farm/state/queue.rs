@@ -162,8 +162,8 @@ impl Queue {
     /// What a job's pending branches would ask of a kept trunk. One that has failed by itself, or by a sick host, trusts none.
     pub fn prefix(&self, root: Slot) -> Option<Prefix> {
         let open = self.open(root)?;
-        let is_doubtful = |loss: &Loss| !loss.of_host || loss.of_sick_host;
-        let has_failed = self.losses.range(root.with_siblings()).any(|(_, losses)| losses.iter().any(is_doubtful));
+        let has_failed =
+            self.losses.range(root.with_siblings()).any(|(_, losses)| losses.iter().any(Loss::is_doubtful));
         let points = &open.job.points;
         // However many branches an episode has, it is one use of a stage.
         let branches = if points.iter().any(|it| it.steps.is_some()) { 1 } else { open.pending.len().max(1) as u32 };

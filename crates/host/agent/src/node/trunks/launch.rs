@@ -55,7 +55,9 @@ impl Launch {
         let (copy, points, saved, checkpoints, ties) = Default::default();
         let mut new =
             Self { node: node.clone(), id, lineage: lineage.clone(), spec, copy, points, saved, checkpoints, ties };
-        if let Some((key, boot)) = lineage.head {
+        if let Some(restored) = node.restore_attempt(&lineage.lost_attempts, &new.spec).await {
+            new.go_on_from(Some(restored)).await;
+        } else if let Some((key, boot)) = lineage.head {
             new.go_on_from(node.restore_head(key, boot, &new.spec).await).await;
         } else if let Some((prefix, &point)) = lineage.prefix.as_ref().and_then(|it| Some((it, it.points.first()?))) {
             match (prefix.stops_ns, lineage.steered) {

@@ -7,6 +7,7 @@ mod checkpoints;
 mod dated;
 mod descriptors;
 mod launch;
+mod periodic;
 mod points;
 mod replayed;
 mod shelf;

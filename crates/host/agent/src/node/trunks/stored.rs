@@ -1,21 +1,22 @@
 //! Starting a part from a trunk in the store. Whatever goes wrong, the launch can still boot.
 
-use super::{Boot, LEASE_MS, replayed::Past};
+use super::{Boot, LEASE_MS, periodic, replayed::Past};
 use crate::{
     Command, Part, PartSpec, RestoreAs,
     node::{Node, parts::remove_folder},
     replay::{VERSION, host_register_sets},
     snapshot::Snapshot,
 };
+use futures_util::future::try_join_all;
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
     catalog::{Label, Request, StoredTrunk},
 };
 use lockstep_device::Cpu;
-use lockstep_episode::{Member, PrefixKey, Source};
+use lockstep_episode::{Episode, Member, PrefixKey, Source};
 use std::{
     ops::Range,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 
@@ -59,40 +60,54 @@ impl Node {
         let until_ns =
             spec.until_ns.filter(|_| spec.steered).unwrap_or(u64::MAX).min(spec.episode.limit_ns.saturating_sub(1));
         let serves = |label: &Label| label.past.is_none() && label.epoch_ns >= earliest_ns && label.at_ns <= until_ns;
-        self.restore_latest(key, branches, spec, serves).await
+        self.restore_latest(&[key], branches, spec, RestoreAs::Continuation, serves).await
     }
 
     /// From the trunk of the boot whose recording the launch follows.
     pub(super) async fn restore_head(&self, key: PrefixKey, boot: ClusterId, spec: &PartSpec) -> Option<Restored> {
-        self.restore_latest(key, 0, spec, |label| label.boot == boot).await
+        self.restore_latest(&[key], 0, spec, RestoreAs::Continuation, |label| label.boot == boot).await
     }
 
-    /// From a trunk along the launch's recording, between these times.
+    /// From the last checkpoint of these earlier attempts of the same episode.
+    pub(super) async fn restore_attempt(&self, attempts: &[ClusterId], spec: &PartSpec) -> Option<Restored> {
+        self.restore_latest(&periodic::keys_of(attempts.iter().copied()), 0, spec, RestoreAs::Attempt, |_| true).await
+    }
+
+    /// From a trunk along the launch's recording, or a checkpoint of the recorded run, between these times.
     pub(super) async fn restore_along(
         &self,
         key: PrefixKey,
         times_ns: Range<u64>,
         spec: &PartSpec,
     ) -> Option<Restored> {
-        let past = |at_ns| times_ns.contains(&at_ns).then(|| Past::of(&spec.episode, at_ns).digest());
-        self.restore_latest(key, 0, spec, |label| label.past.is_some() && label.past == past(label.at_ns)).await
+        let runs = spec.replay.iter().flat_map(|replay| replay.recording.checkpointed_runs());
+        let keys = [vec![key], periodic::keys_of(runs.copied().map(ClusterId))].concat();
+        let as_it_ran = LazyLock::new(|| Episode { members: spec.submitted.clone(), ..spec.episode.clone() });
+        let past = |label: &Label| match label.key == key_here(key) {
+            true => Some(Past::of(&spec.episode, label.at_ns).digest()),
+            false => periodic::past_of(&as_it_ran, label.at_ns),
+        };
+        let serves = |it: &Label| times_ns.contains(&it.at_ns) && it.past.is_some() && it.past == past(it);
+        self.restore_latest(&keys, 0, spec, RestoreAs::Continuation, serves).await
     }
 
     async fn restore_latest(
         &self,
-        key: PrefixKey,
+        keys: &[PrefixKey],
         branches: u32,
         spec: &PartSpec,
+        how: RestoreAs,
         serves: impl Fn(&Label) -> bool,
     ) -> Option<Restored> {
-        let (key, since, mut tried) = (is_storable(spec).then(|| key_here(key))?, Instant::now(), Vec::new());
+        let (keys, since, mut tried) = (is_storable(spec).then_some(keys)?, Instant::now(), Vec::new());
         while tried.len() < MAX_TRIES {
             let may_serve = |StoredTrunk { label, left, .. }: &StoredTrunk| {
                 let has_room =
                     left.map_or(since.elapsed() < LEAST_PATIENCE.max(label.cost / 4), |left| left >= branches);
                 has_room && label.memory_bytes <= self.trunk_bytes && !tried.contains(&label.id) && serves(label)
             };
-            let listed = self.store.ask(Request::List { key }).await.ok()?.into_iter().filter(may_serve);
+            let lists = keys.iter().map(|key| self.store.ask(Request::List { key: key_here(*key) }));
+            let listed = try_join_all(lists).await.ok()?.into_iter().flatten().filter(may_serve);
             let trunk = listed.max_by_key(|trunk| (trunk.label.at_ns, trunk.bytes().is_some()))?;
             if trunk.bytes().is_none() {
                 tokio::time::sleep(WATCH_GAP).await;
@@ -103,7 +118,7 @@ impl Node {
             if !boot.claim(&self.store, branches).await {
                 continue;
             }
-            let error = match self.restore_trunk(&trunk, spec).await {
+            let error = match self.restore_trunk(&trunk, spec, how).await {
                 Ok(part) => {
                     tracing::info!(cluster = spec.cluster, label.at_ns, took = ?since.elapsed(), "a stored trunk is restored");
                     return Some(Restored { part, label, boot });
@@ -119,13 +134,12 @@ impl Node {
         None
     }
 
-    async fn restore_trunk(&self, trunk: &StoredTrunk, spec: &PartSpec) -> Result<Part> {
+    async fn restore_trunk(&self, trunk: &StoredTrunk, spec: &PartSpec, how: RestoreAs) -> Result<Part> {
         let slow = |_| ErrorKind::Unavailable.because("fetching it takes longer than its boot");
         let file = tokio::time::timeout(LEAST_PATIENCE.max(trunk.label.cost), self.store.get(trunk)).await;
         let (file, seal) = (file.map_err(slow)??, self.store.seal(&trunk.label));
         let (host, spec) = (self.host.clone(), spec.clone());
-        let restore =
-            move || host.restore(spec, &Snapshot::open(file, Some(&seal))?, RestoreAs::Continuation, LEASE_MS);
+        let restore = move || host.restore(spec, &Snapshot::open(file, Some(&seal))?, how, LEASE_MS);
         let part = tokio::task::spawn_blocking(restore).await??;
         part.command(Command::Commit { resume: false }).await?;
         Ok(part)

@@ -20,13 +20,15 @@ pub struct Saves {
     waiting: Arc<Semaphore>,
     /// Cancelled once the last to be asked for is over, and so all are.
     last: Mutex<CancellationToken>,
+    /// Held by the one [periodic](super::periodic) checkpoint that is being taken.
+    pub(super) checkpoints: tokio::sync::Mutex<()>,
 }
 
 impl Default for Saves {
     fn default() -> Self {
         let last = CancellationToken::new();
         last.cancel();
-        Self { waiting: Arc::new(Semaphore::new(MAX_WAITING)), last: last.into() }
+        Self { waiting: Arc::new(Semaphore::new(MAX_WAITING)), last: last.into(), checkpoints: <_>::default() }
     }
 }
 

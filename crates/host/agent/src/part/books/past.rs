@@ -6,7 +6,7 @@ use super::{
 use crate::{CopySpec, PartSpec, Replay, base::BaseView, capture::Spool, snapshot::Summary};
 use lockstep_barrier::Position;
 use lockstep_episode::{Episode, Member};
-use lockstep_record::{Record, WarpCounts};
+use lockstep_record::{Record, Resumed, WarpCounts};
 use lockstep_world::World;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -48,7 +48,7 @@ impl Past {
 
     /// That of a paused copy, which goes its own way from here.
     pub fn into_copy(mut self, spec: &CopySpec) -> Self {
-        *self.record.counted_elsewhere = WarpCounts::of(&self.record);
+        (*self.record.counted_elsewhere, self.record.resumed) = (WarpCounts::of(&self.record), None);
         let has_siblings = spec.branch.is_some() && self.world.plan.episode.branches.len() > 1;
         if has_siblings || spec.continuation.is_some() {
             // The run so far was another episode's or branch's too.
@@ -67,6 +67,13 @@ impl Past {
             None => self.world.fork(spec.branch.as_ref(), &spec.cluster, self.position.now_ns),
         };
         self
+    }
+
+    /// That of a paused part which goes on as the saved one would have.
+    pub fn into_attempt(mut self) -> Self {
+        *self.record.counted_elsewhere = WarpCounts::of(&self.record);
+        self.record.resumed = Some(Resumed { at_ns: self.position.now_ns, wall_ns: self.record.wall_ns });
+        Self { world: self.world.into_attempt(), ..self }
     }
 
     /// That of the copy in which evidence is collected. It has none of the output so far.

@@ -53,6 +53,7 @@ pub struct Recorder {
     barred: Option<Barred>,
     following: Option<Arc<Replay>>,
     differed: bool,
+    checkpointed_runs: Vec<u64>,
 }
 
 /// What a copy's recorder starts from.
@@ -66,6 +67,7 @@ pub(super) struct Recorded {
     pub barred: Option<Barred>,
     pub was_following: bool,
     differed: bool,
+    checkpointed_runs: Vec<u64>,
 }
 
 impl Recorded {
@@ -88,6 +90,7 @@ impl Recorded {
             barred: (!*TRAPS_CPUID).then(|| Barred { from_ns: NEVER, reason: reason.to_owned() }),
             was_following: false,
             differed: false,
+            checkpointed_runs: Vec::new(),
         }
     }
 
@@ -116,11 +119,29 @@ impl Recorded {
 impl Recorder {
     /// It follows no replay. `base` must show the files that were seen.
     pub(super) fn new(base: BaseView, recorded: Recorded, world: &mut World, now_ns: u64) -> Self {
-        let Recorded { members, submitted, submitted_bytes, files, kept_bytes, barred, was_following, differed } =
-            recorded;
+        let Recorded {
+            members,
+            submitted,
+            submitted_bytes,
+            files,
+            kept_bytes,
+            barred,
+            was_following,
+            differed,
+            checkpointed_runs,
+        } = recorded;
         let files = HostFiles::new(base, files);
-        let mut new =
-            Self { members, submitted, submitted_bytes, files, kept_bytes, barred, following: None, differed };
+        let mut new = Self {
+            members,
+            submitted,
+            submitted_bytes,
+            files,
+            kept_bytes,
+            barred,
+            following: None,
+            differed,
+            checkpointed_runs,
+        };
         if was_following {
             new.measure_afresh(world, now_ns);
         }
@@ -128,7 +149,17 @@ impl Recorder {
     }
 
     pub(super) fn recorded(&self) -> Recorded {
-        let Self { members, submitted, submitted_bytes, files, kept_bytes, barred, following, differed } = self;
+        let Self {
+            members,
+            submitted,
+            submitted_bytes,
+            files,
+            kept_bytes,
+            barred,
+            following,
+            differed,
+            checkpointed_runs,
+        } = self;
         Recorded {
             members: members.clone(),
             submitted: submitted.clone(),
@@ -138,6 +169,7 @@ impl Recorder {
             barred: barred.clone(),
             was_following: following.is_some(),
             differed: *differed,
+            checkpointed_runs: checkpointed_runs.clone(),
         }
     }
 
@@ -211,6 +243,11 @@ impl Recorder {
     /// For a part that has moved, whose guests have the recording already.
     pub fn go_on_following(&mut self, replay: Option<Arc<Replay>>) {
         self.following = replay;
+    }
+
+    pub fn note_checkpoint(&mut self, run: u64) {
+        self.checkpointed_runs.push(run);
+        self.checkpointed_runs.dedup();
     }
 
     pub fn is_following(&self) -> bool {
@@ -403,7 +440,7 @@ impl Recorder {
         let (plan, members) = (&world.plan, std::mem::take(&mut self.members));
         let mut piece = Piece { parts: plan.hosts.len().max(1) as u16, clock_ns, verdict, members, ..Piece::default() };
         self.add_bar(self.files.fill_in(&mut piece));
-        piece.barred = self.barred.clone();
+        (piece.barred, piece.checkpointed_runs) = (self.barred.clone(), self.checkpointed_runs.clone());
         let written = piece.write(&folder.join(recording::FOLDER), plan.part, &VERSION);
         self.members = piece.members;
         written?;

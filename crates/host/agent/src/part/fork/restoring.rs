@@ -20,6 +20,8 @@ pub enum RestoreAs {
     Copy,
     /// The same part, on another host.
     Same,
+    /// The same run, as the next attempt of one that was lost.
+    Attempt,
 }
 
 impl PartRunner {
@@ -32,7 +34,7 @@ impl PartRunner {
     ) -> Result<Part, Error> {
         let continuation = (restore_as == RestoreAs::Continuation).then(|| Box::new(spec.clone()));
         let copy = CopySpec { cluster: spec.cluster.clone(), branch: None, continuation, folder: spec.folder.clone() };
-        let mut new = NewCopy::restore(host, spec, snapshot, &copy, restore_as == RestoreAs::Same)?;
+        let mut new = NewCopy::restore(host, spec, snapshot, &copy, restore_as)?;
         new.begin_continuation(&copy)?;
         Ok(new.start(lease_ms)?)
     }
@@ -44,14 +46,18 @@ impl NewCopy {
         spec: &PartSpec,
         snapshot: &Snapshot,
         copy: &CopySpec,
-        is_same: bool,
+        how: RestoreAs,
     ) -> Result<Self, Error> {
         cores::pool(&host.0.cores)?.install(|| {
             let base = host.0.digests.view()?;
             let mut past = snapshot.state::<Saved>()?.take_up(spec, &base, copy.continuation.is_some())?;
             past.world.tell_all(&host.0.telltales.message());
-            let past = if is_same { past.into_same() } else { past.into_copy(copy) };
-            let peering = match is_same {
+            let past = match how {
+                RestoreAs::Same => past.into_same(),
+                RestoreAs::Attempt => past.into_attempt(),
+                RestoreAs::Continuation | RestoreAs::Copy => past.into_copy(copy),
+            };
+            let peering = match how == RestoreAs::Same {
                 true => Peering::none(),
                 false => Peering::connect(host, &copy.cluster, &past.world.plan, Duration::ZERO)?,
             };
@@ -103,7 +109,13 @@ impl Fork<'_> {
         let own = crate::PartSpec::of(&self.books.world.plan, self.books.recorder.submitted.to_vec());
         let restore = |snapshot: Snapshot| {
             let restore = |copy: &CopySpec| {
-                NewCopy::restore(self.host, copy.continuation.as_deref().unwrap_or(&own), &snapshot, copy, false)
+                NewCopy::restore(
+                    self.host,
+                    copy.continuation.as_deref().unwrap_or(&own),
+                    &snapshot,
+                    copy,
+                    RestoreAs::Copy,
+                )
             };
             specs.iter().map(restore).collect()
         };

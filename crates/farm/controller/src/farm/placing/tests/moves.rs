@@ -69,6 +69,7 @@ async fn next_target(leader: &Leader, old: &mut FakeAgent) -> String {
         prefix,
         own_seed,
         head,
+        lost_attempts: Vec::new(),
         has_other_hosts,
     };
     old.answer(&call, Ok(Answer::Spec(spec.into())));

@@ -1,0 +1,41 @@
+# Checkpoints of long runs
+
+**Problem.** A week of three etcd members takes about an hour of one core. Its replay took as long, so a failure on the last day cost an hour to reach again. If its host died, the next attempt began from the boot.
+Snapshots existed, but only a `fork_at`, a search or an earlier replay left one.
+
+## How a checkpoint is found
+
+| option | |
+|---|---|
+| By a key of the episode, its seed and its date, as a replay's own snapshots are | Two runs with one seed and date have the same key and other pasts. The recording tells them apart only after the snapshot has been fetched, and with free computing it is empty. A failed match also discards the other run's snapshot. |
+| By the id of the boot | Episodes that share a boot differ in their late members. |
+| **By the id of the cluster that ran** | Chosen. The recording lists the ids, and the leader stores each lost attempt's id with its loss. Nothing is matched by likeness. |
+
+A replay also compares a digest of the episode up to the checkpoint, so a folder that somebody has edited starts from the boot.
+
+## How the next attempt goes on
+
+Each of the three existing ways to restore was wrong for it.
+
+- A *continuation* takes its future from another episode, so it refuses any run that has completed its set-up or whose guest has asked for a fault. That is every Kubernetes run.
+- A *copy* gets new randomness. With free computing, one seed and date would then give two digests, depending on whether a host had died.
+- A *move* waits to be fenced, and brings its holds and its warp log beside the snapshot.
+
+So there is a fourth, which changes nothing but the state of pauses. The test compares such a run's output with that of a run that was never lost.
+
+A checkpoint is used only if every lost attempt was the farm's doing, on a host that has not been closed. A run that broke by itself may have been broken already at its checkpoint.
+
+## What it costs
+
+The first design made a paused copy and saved that, as a cached base run is saved. That copy is a continuation, with the refusals above. Saving the running cluster itself stops it only while each guest forks, and the store is asked after it has gone on.
+An agent saves one at a time, since a batch's runs come due together and each save takes its cluster's memory again.
+
+The gap is 8 minutes and not 10, so that a restore and a somewhat slower replay still reach any moment within ten. It counts only the time in which the cluster runs. No episode of the kubeadm suite lasts that long, so the suite pays nothing.
+
+## What is left
+
+| what | why |
+|---|---|
+| The recording is still in the agent's memory, with its cap of 256 MiB | Lifting it needs three changes: the log of measurements as a spool, a recording that is written and read as a stream, and a replay that feeds each kernel its log piece by piece. Today a replay gives a kernel its whole log at once. A week of etcd fits, and three Kubernetes nodes reach the cap after about 16 hours. Such a run goes on, and still survives its host. |
+| A lost branch starts again from its fork | The leader retries a branch by forking its base run. Its checkpoints do serve its replays. |
+| Clusters from `start`, and spread clusters, take none | A client can `save` its own. A spread cluster's parts would have to be saved at one stop and stored together. |
