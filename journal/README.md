@@ -120,6 +120,9 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What a CI job needs of a farm](ci-jobs-on-a-farm.md): an Ingress, an outage of the store, superseded jobs and commands of another version.
 - [Shrinking faults that depend on time](shrinking.md)
 - [Checking a fix](retry.md)
+- [A retry that stops when the evidence is enough](sequential-retries.md)
+- [A search that starts from a run's boot](borrowed-boots.md)
+- [Stopping a command, and ending a branch early](ending-early.md)
 - [Finding the moment at which a failure became likely](why.md)
 - [Hunting published faults in real systems](real-hunts.md)
 - [Instructions that show the host and do not trap](telltales.md)

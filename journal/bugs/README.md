@@ -980,6 +980,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-and-why-give-up-on-a-member-that-starts-late](retry-and-why-give-up-on-a-member-that-starts-late.md) | `retry` and `why` gave up on a member that starts late | mended |
 | [retry-before-the-fork-skips-the-sweep](retry-before-the-fork-skips-the-sweep.md) | `retry` of a failure before the fork skips the sweep | mended |
 | [retry-calls-a-shifted-draw-a-fix](retry-calls-a-shifted-draw-a-fix.md) | `retry` called a program fixed that only drew its numbers in another order | mended |
+| [retry-counts-the-failures-own-seed](retry-counts-the-failures-own-seed.md) | A long retry called a rare failure fixed more often than 1 time in 20 | mended |
 | [retry-counts-untried-runs-as-passed](retry-counts-untried-runs-as-passed.md) | `retry` counted untried runs as passed | mended |
 | [retry-drops-the-relaunch-after-a-signal](retry-drops-the-relaunch-after-a-signal.md) | `retry` dropped the `relaunch` after a signal | mended |
 | [retry-fails-a-true-fix-that-takes-longer](retry-fails-a-true-fix-that-takes-longer.md) | `retry` failed a true fix that takes longer | mended |

@@ -1,6 +1,6 @@
 //! `lockstep explain`: where an episode's real time went.
 
-use super::Results;
+use super::{Results, tail::Tail};
 use crate::{
     connection::Connection,
     exit::Result,
@@ -52,6 +52,7 @@ struct Explanation<'a> {
     /// Older results do not have it.
     real_time: Option<RealTimeShares>,
     would_gain_from_latency: bool,
+    after_last_fault: Option<Tail<'a>>,
     warps: u64,
     pause_us: Pauses,
     declined: Declined,
@@ -194,6 +195,7 @@ impl<'a> Explanation<'a> {
             paced_ns: waited_ns.saturating_sub(record.transit_ns + record.short_gap_ns),
             would_gain_from_latency: real_time.as_ref().is_some_and(|real| real.would_gain_from_latency(record)),
             real_time,
+            after_last_fault: Tail::of(record),
             warps: record.warps,
             pause_us: (&record.pauses).into(),
             declined: record.declined,
@@ -312,7 +314,7 @@ fn cell(name: &str) -> String {
     harmless(name).replace('\t', " ")
 }
 
-fn percent(part: u64, whole: u64) -> f64 {
+pub(super) fn percent(part: u64, whole: u64) -> f64 {
     100.0 * part as f64 / whole.max(1) as f64
 }
 
@@ -332,6 +334,7 @@ impl fmt::Display for Explanation<'_> {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         self.write_totals(out)?;
         self.write_real_time(out)?;
+        self.after_last_fault.iter().try_for_each(|tail| tail.fmt(out))?;
         self.write_costs(out)?;
         self.write_warps(out)
     }

@@ -8,6 +8,7 @@ pub mod moments;
 mod perfetto;
 mod picture;
 mod pod_logs;
+mod tail;
 
 pub use failures::table_of_failures;
 pub use picture::page_of_findings;

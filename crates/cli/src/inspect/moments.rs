@@ -86,6 +86,7 @@ pub async fn print(
     record: &Record,
     failure: &FailureKind,
     curves: Vec<Answer>,
+    is_complete: bool,
 ) -> Result<()> {
     let mut moments = Vec::new();
     for (later_faults, jump) in curves.iter().filter_map(|curve| Some((curve.later_faults, curve.jump?))) {
@@ -97,10 +98,16 @@ pub async fn print(
         moments.push(moment);
     }
     moments.sort_by_key(|moment| moment.at_ns);
-    printer.value(&serde_json::json!({ "failure": failure, "curves": curves, "moments": moments }), || {
+    let all = serde_json::json!({ "failure": failure, "curves": curves, "moments": moments, "complete": is_complete });
+    printer.value(&all, || {
         let plots = curves.iter().map(|curve| plot(curve, curves.len() > 1));
-        let none = moments.is_empty().then(|| "No moment makes it surely likelier than it was at the boot.".to_owned());
+        let last = match (is_complete, moments.is_empty()) {
+            (true, true) => Some("No moment makes it surely likelier than it was at the boot."),
+            (true, false) => None,
+            (false, true) => Some("It was stopped, and the forks so far are too few to name a moment."),
+            (false, false) => Some("It was stopped. More forks may narrow that time, or show another."),
+        };
         let head = format!("{}: {}", report.name, harmless(&failure.headline()));
-        [head].into_iter().chain(plots).chain(moments.iter().map(describe)).chain(none).join("\n\n")
+        [head].into_iter().chain(plots).chain(moments.iter().map(describe)).chain(last.map(str::to_owned)).join("\n\n")
     })
 }

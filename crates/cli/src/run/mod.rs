@@ -17,6 +17,7 @@ mod save;
 mod search;
 mod suite;
 mod summary;
+mod ticker;
 mod uploads;
 mod whole_plans;
 mod why;

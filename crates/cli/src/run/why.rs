@@ -1,33 +1,62 @@
 //! `lockstep why`.
 
-use super::place::{submit, temporary_farm};
+use super::{
+    place::{submit, temporary_farm},
+    ticker::Ticker,
+};
 use crate::{
     connection::Connection,
     exit::{Exit, Failure, Result},
     inspect::{Results, moments},
     interrupt::Interrupt,
-    print::{Printer, counted},
+    print::Printer,
 };
 use futures_util::{TryFutureExt, TryStreamExt};
 use lockstep_api::{Cause, ErrorKind, FailureKind, KeepPasses, Outcome, Submission, Verdict, word};
 use lockstep_client::Client;
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, units};
 use lockstep_search::{
     failure::{alike, is_muted_by},
+    summary::time_left,
     why::Inquiry,
 };
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 #[derive(clap::Args)]
 pub struct Why {
     /// A failed episode's id, or its folder of results
     #[arg(value_name = "ID|DIR")]
     source: PathBuf,
+    /// The most real time to take. It then prints what the forks so far show [default: no limit]
+    #[arg(long = "for", value_name = "TIME", value_parser = units::parse_duration)]
+    for_ns: Option<u64>,
     /// The most clusters at once [default: as many as the hosts can carry]
     #[arg(long, short, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     jobs: Option<u32>,
     #[command(flatten)]
     farm: Connection,
+}
+
+/// How far the forks have come.
+struct Progress {
+    ticker: Ticker,
+    began: Instant,
+    ended: u32,
+    /// An estimate.
+    left: u32,
+}
+
+impl Progress {
+    fn show(&mut self) {
+        let (Self { ended, left, .. }, took_s) = (&self, self.began.elapsed().as_secs_f64());
+        let estimate = (*ended > 0).then(|| format!("; {}", time_left(took_s * f64::from(*left) / f64::from(*ended))));
+        let message = format!("{ended} of about {} forks{}", ended + left, estimate.unwrap_or_default());
+        self.ticker.show(took_s, message);
+    }
 }
 
 impl Why {
@@ -54,32 +83,61 @@ impl Why {
 
         let (_, record) = interrupt.or(run.record()).await?;
         let mut inquiry = Inquiry::new(replay.clone(), record.clock_ns);
-        while let tries @ [_, ..] = &inquiry.next_round()[..] {
-            printer.waiting(format_args!("running {}", counted(tries.len() as u64, "fork")));
+        let mut progress = Progress { ticker: Ticker::new(printer), began: Instant::now(), ended: 0, left: 0 };
+        let mut stop = None;
+        while stop.is_none()
+            && let tries @ [_, ..] = &inquiry.next_round()[..]
+        {
+            progress.left = tries.len() as u32 + inquiry.later_tries();
+            let mut failed_alike = vec![None; tries.len()];
+            let hear = |Verdict { episode, report, .. }: Verdict| {
+                failed_alike[episode as usize] = Some(report.failures.iter().any(|its| alike(&replay, its, failure)));
+            };
             let episodes = tries.iter().map(|tried| inquiry.episode(*tried)).collect();
-            for Verdict { episode, report, .. } in self.run_round(client, episodes, interrupt).await? {
-                inquiry.hear(tries[episode as usize], report.failures.iter().any(|its| alike(&replay, its, failure)));
-            }
+            stop = match self.run_round(client, episodes, &mut progress, hear, interrupt).await {
+                Ok(true) => None,
+                Ok(false) => Some(Exit::SERVICE.because("time was up before all forks had ended; raise --for")),
+                Err(failure) if failure.exit == Exit::INTERRUPTED => Some(failure),
+                Err(failure) => return Err(failure),
+            };
+            inquiry.hear_round(tries, &failed_alike);
         }
-        interrupt.or(moments::print(printer, &run, &report, &record, failure, inquiry.answers())).await?;
-        Ok(Exit::PASSED)
+        drop(progress);
+        interrupt
+            .or(moments::print(printer, &run, &report, &record, failure, inquiry.answers(), stop.is_none()))
+            .await?;
+        stop.map_or(Ok(Exit::PASSED), Err)
     }
 
+    /// Says whether all ended in time.
     async fn run_round(
         &self,
         client: &Client,
         episodes: Vec<Episode>,
+        progress: &mut Progress,
+        mut hear: impl FnMut(Verdict),
         interrupt: &mut Interrupt,
-    ) -> Result<Vec<Verdict>> {
-        let count = episodes.len();
+    ) -> Result<bool> {
+        let last = progress.ended + episodes.len() as u32;
         let submission = Submission { jobs: self.jobs, keep_passes: KeepPasses::Report, ..Submission::of(episodes) };
         let id = submit(client, None, &submission, interrupt).await?.id;
-        let judged = client.verdicts(&id, true).err_into().and_then(|verdict| judged(client, verdict));
-        let verdicts = interrupt.or(judged.try_collect::<Vec<_>>()).await;
+        let follow = async {
+            let mut judged = pin!(client.verdicts(&id, true).err_into().and_then(|verdict| judged(client, verdict)));
+            while progress.ended < last {
+                if self.for_ns.is_some_and(|for_ns| progress.began.elapsed() >= Duration::from_nanos(for_ns)) {
+                    return Ok(false);
+                }
+                if let Ok(verdict) = tokio::time::timeout(Ticker::GAP, judged.try_next()).await {
+                    hear(verdict?.ok_or_else(|| Exit::SERVICE.because(format!("batch {id} was cancelled")))?);
+                    (progress.ended, progress.left) = (progress.ended + 1, progress.left - 1);
+                }
+                progress.show();
+            }
+            Ok(true)
+        };
+        let has_ended = interrupt.or(follow).await;
         interrupt.or(async { Ok(client.remove_batch(&id).await.ok()) }).await?;
-        Some(verdicts?)
-            .filter(|all| all.len() == count)
-            .ok_or_else(|| Exit::SERVICE.because(format!("batch {id} was cancelled")))
+        has_ended
     }
 }
 

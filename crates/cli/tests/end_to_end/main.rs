@@ -52,6 +52,7 @@ mod farm_waiting;
 mod faults;
 mod faults_in_force;
 mod findings;
+mod fix_loop;
 mod follow;
 mod fork;
 mod generated_folders;

@@ -184,6 +184,8 @@ pub struct Prefix {
     pub branches: u32,
     /// Set if it follows a recording. The latest trunk along that serves it, and trunks are kept at these times, in order.
     pub stops_ns: Option<[u64; 2]>,
+    /// The boot that this recording begins with, if its trunk at the last point may be kept.
+    pub origin: Option<ClusterId>,
 }
 
 impl Prefix {

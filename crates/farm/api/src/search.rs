@@ -35,7 +35,7 @@ pub struct RetrySettings {
     /// Which of that run's failures is meant. Without it a retry is about all that are not muted, and a shrink about the first.
     #[serde(default)]
     pub failure: Option<FailureKind>,
-    /// How many runs each of the two episodes gets. Without it 30, and up to 300 while the first fails too seldom to tell.
+    /// How many runs each of the two episodes gets. Without it from 7 to 300, until the evidence is enough.
     #[schema(minimum = 1, maximum = 1000)]
     pub runs: Option<u32>,
     /// The failed run's whole plan, as in its folder's `plan.json`. Without it a retry never concludes `fixed`.
@@ -89,6 +89,8 @@ pub struct SearchStatus {
     pub goal: Goal,
     /// The real time that it has taken.
     pub seconds: f64,
+    /// An estimate of the real time that it still needs, while it runs. Its limit may end it sooner.
+    pub seconds_left: Option<f64>,
     /// How many branches have ended.
     pub branches: u64,
     pub outcomes: Outcomes,
@@ -273,6 +275,14 @@ pub struct Retried {
     /// How many of the new programs' runs survived the failure's own faults, and failed in another way in its whole plan.
     #[serde(default)]
     pub other_failures_in_plan: u32,
+    /// How many runs of any kind have ended, and an estimate of how many are to come.
+    #[serde(default)]
+    pub runs_ended: u32,
+    #[serde(default)]
+    pub runs_left: u32,
+    /// The new programs' runs that have passed the failure's own faults, and are not in `after` until they have had their other plans.
+    #[serde(default)]
+    pub unfinished_passes: u32,
     /// If the two failed equally often, the chance that no more than this share of the failures would be the new ones'.
     pub chance: f64,
     pub conclusion: Conclusion,

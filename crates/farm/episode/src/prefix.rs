@@ -116,10 +116,20 @@ impl Episode {
     /// The key of the runs that follow recordings of one boot, whatever their faults and forks. It must have its seed and
     /// date. Which of them have the same past is for their recordings to show.
     pub fn boot_key(&self, boot: impl Serialize) -> Option<PrefixKey> {
-        let (name, faults, fork_at_ns, branches, sweeps, as_branch, follow) = Default::default();
-        let booted =
-            Self { name, faults, fork_at_ns, branches, sweeps, as_branch, follow, contents: None, ..self.clone() }
-                .counting_from_boot();
+        let (name, faults, fork_at_ns, branches, sweeps, as_branch, follow, cues) = Default::default();
+        let booted = Self {
+            name,
+            faults,
+            fork_at_ns,
+            branches,
+            sweeps,
+            as_branch,
+            follow,
+            cues,
+            contents: None,
+            ..self.clone()
+        }
+        .counting_from_boot();
         self.is_on_one_host().then(|| PrefixKey(digest(&("boot", booted, boot))))
     }
 }

@@ -25,6 +25,7 @@ impl Signal {
     pub const TERM: Self = Self(15);
     pub const CONT: Self = Self(18);
     pub const STOP: Self = Self(19);
+    pub const WINCH: Self = Self(28);
 
     /// It is `STOP` or `CONT`, which end nothing.
     pub fn only_pauses(self) -> bool {

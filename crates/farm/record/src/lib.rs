@@ -44,7 +44,7 @@ pub use lockstep_last_words::{Complaint, without_farewells, wording};
 pub use lookups::{Lookup, Lookups, holds_modules, module_folder, module_of};
 pub use record::{
     Clue, Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime,
-    Record, Resumed, Wakeups,
+    Record, Resumed, SeedChange, Wakeups,
 };
 pub use timeline::Timeline;
 pub use trail::{Difference, Trail};

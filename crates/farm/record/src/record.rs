@@ -68,6 +68,9 @@ pub struct Record {
     /// The one that it booted with, or from the fork on its own, if it grew from another episode's trunk.
     #[serde(default)]
     pub seed: Option<u64>,
+    /// Where it went from the seed of the boot to those of the episodes whose trunks it grew from, and then to that one.
+    #[serde(default)]
+    pub seed_changes: Vec<SeedChange>,
     /// The real time for which the cluster was running.
     pub wall_ns: u64,
     /// The part of that which its trunk took, if other verdicts grow from that too.
@@ -366,7 +369,20 @@ impl Declined {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SeedChange {
+    pub at_ns: u64,
+    /// How many of the faults at that very time came first.
+    pub after_faults: u32,
+    /// Those in which the two seeds differ.
+    pub bits: u64,
+}
+
 impl Record {
+    /// Later ones are left out.
+    pub const MAX_EVENTS: usize = 30_000;
+
     /// Whether the figures of one from outside can be added to.
     pub fn has_possible_figures(&self, members: usize) -> bool {
         let Declined { busy, message, disk, hold, short, log } = self.declined;

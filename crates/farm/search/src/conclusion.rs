@@ -19,7 +19,11 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
         _ if state == BatchState::Running => Cancelled.because("it is still running"),
         (Some(Retried { conclusion: Conclusion::Fixed, .. }), _) => Passed.into(),
         (Some(retried), _) => unsure(&conclusion(retried)),
+        _ if status.findings.iter().any(|it| !it.shrunk) => {
+            unsure(&"time was up, so fewer or shorter faults may still do; shrink the result again, or raise --for")
+        }
         _ if found => Passed.into(),
+        _ if !is_search && status.branches == 0 => unsure(&"time was up before it had failed again; raise --for"),
         (_, Some(why)) if judged == 0 && (is_search || status.branches <= status.lost_runs) => unsure(why),
         _ if !is_search && status.other_failures > 0 => unsure(&"it failed again, but only in other ways"),
         _ if !is_search => unsure(&"it did not fail again"),

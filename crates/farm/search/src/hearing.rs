@@ -31,8 +31,8 @@ impl Search {
         let Some(Entry { purpose, ancestor, boot, mut plan }) = self.under_way.remove(job, branch) else {
             return false;
         };
-        if self.may_start_from_stages() && ancestor.is_none() && record.boot.is_some() {
-            (plan.seed, plan.date_ns) = (record.seed, Some(record.epoch_ns));
+        if ancestor.is_none() {
+            self.adopt_boot(job, &mut plan, record);
         }
         let setup_ns = record.setup_ns.filter(|_| self.base.after_setup);
         let counted = setup_ns.map(|setup_ns| crate::setup::counted_from(setup_ns, record.clone()));
@@ -60,8 +60,8 @@ impl Search {
         let keep = match (purpose, lack) {
             (Purpose::Shrink { finding, ticket }, _) => self.hear_of_try(elapsed, finding, ticket, run, record),
             (Purpose::Recover { finding }, _) => self.hear_of_lost(elapsed, finding, run, record),
-            (Purpose::Retry { trial }, _) => self.retry.as_mut().is_some_and(|retry| {
-                retry.hear(trial, run, record, || self.tally.sift(record));
+            (Purpose::Retry(ticket), _) => self.retry.as_mut().is_some_and(|retry| {
+                retry.hear(ticket, run, record, || self.tally.sift(record));
                 retry.runs().any(|run| run == cluster)
             }),
             (Purpose::File { trunk }, _) => self.retry.as_mut().is_some_and(|retry| {

@@ -152,8 +152,13 @@ impl Ledger {
                 job.plans.into_iter().partition(|(branch, _)| job.progress.begun.contains(branch));
             for (_, plan) in begun.into_iter().chain(waiting.into_iter().take(job.progress.is_booting().into())) {
                 let until_ns = plan.forks.last().map_or(u64::MAX, |fork| fork.at_ns).min(job.follows_until_ns);
-                let follow =
-                    job.ancestor.map(|cluster| Ancestor { cluster, until_ns, boot: job.boot, setup_ns: job.setup_ns });
+                let follow = job.ancestor.map(|cluster| Ancestor {
+                    cluster,
+                    until_ns,
+                    boot: job.boot,
+                    setup_ns: job.setup_ns,
+                    origin: None,
+                });
                 orphans.push(Orphan { sweep, plan, follow: follow.filter(|_| until_ns > 0 || job.setup_ns.is_some()) });
             }
         }

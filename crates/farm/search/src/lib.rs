@@ -3,6 +3,7 @@
 //! A [`Search`] does no I/O and reads no clock. Its driver asks it for a [`Job`] whenever there is room, and tells it
 //! how each run ended. Its whole state is bounded and can be stored, so a search outlives its driver.
 
+mod borrowing;
 mod conclusion;
 mod drawn;
 mod edits;
@@ -29,12 +30,13 @@ pub use reach::{Reach, Sweeps};
 pub use run::{Ancestor, Job};
 pub use watch::Running;
 
+use borrowing::Borrowed;
 use explore::Explorer;
 use ledger::{Ledger, Orphan};
 use lockstep_api::{
     ClusterId, Coverage, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus, WholePlan,
 };
-use lockstep_episode::{Episode, MAX_MUTES, SharedPoint};
+use lockstep_episode::{Episode, MAX_MUTES};
 use lockstep_record::{Assertion, AssertionKind, AssertionTable};
 use lost::Lost;
 use oorandom::Rand64;
@@ -81,6 +83,8 @@ pub struct Search {
     /// The whole plan of that failure's run, if it was told.
     #[serde(default)]
     given_plan: Option<WholePlan>,
+    #[serde(default)]
+    borrowed: Borrowed,
     /// Each driver finds these out anew.
     #[serde(skip)]
     lost: Vec<Lost>,
@@ -116,9 +120,7 @@ enum Purpose {
         finding: usize,
         ticket: Ticket,
     },
-    Retry {
-        trial: u32,
-    },
+    Retry(retry::Ticket),
     /// A retry runs this trunk of the new episode as it is.
     File {
         trunk: u16,
@@ -140,6 +142,7 @@ impl Search {
     /// The episode must be valid, and have its seed and date. `seed` is for the search's own choices.
     pub fn new(mut episode: Episode, settings: SearchSettings, seed: u64) -> Self {
         let (explorer, tally) = (Explorer::new(&episode), Tally::new(&episode, &explore::sweeps(&episode)));
+        let borrowed = Borrowed::new(&episode);
         // A shrink must do what its recording did.
         if settings.goal != Goal::Shrink {
             episode.mute = failure::patterns(&episode);
@@ -164,6 +167,7 @@ impl Search {
             retry: None,
             wanted: None,
             given_plan: None,
+            borrowed,
             lost: Vec::new(),
             is_closed: false,
         }
@@ -225,8 +229,9 @@ impl Search {
         };
         let is_again = again.is_some();
         let first = again.or_else(|| shrinks.then(|| self.next_shrink())?);
-        let (purpose, job, plans) = first.or_else(|| looks.then(|| self.next_look())?)?;
+        let (purpose, mut job, plans) = first.or_else(|| looks.then(|| self.next_look())?)?;
         let number = self.jobs_given;
+        self.trace_boot(number, &mut job);
         self.under_way.add(number, purpose, &job, plans, is_again);
         self.jobs_given += 1;
         Some((number, job.in_cluster_time()))
@@ -265,7 +270,7 @@ impl Search {
 
     fn next_look(&mut self) -> Option<(Purpose, Job, Vec<Plan>)> {
         if let Some(retry) = &mut self.retry {
-            let trial = retry.next().map(|(trial, job, plan)| (Purpose::Retry { trial }, job, vec![plan]));
+            let trial = retry.next().map(|(ticket, job, plan)| (Purpose::Retry(ticket), job, vec![plan]));
             return trial.or_else(|| {
                 let (trunk, job) = retry.next_of_file()?;
                 let plans = vec![Plan::default(); job.episode.branches.len().max(1)];
@@ -279,26 +284,6 @@ impl Search {
         let mut random = Rand64::new_inc(self.seed.into(), self.jobs_given.into());
         let (sweep, job, plans) = self.explorer.next(&self.base, self.jobs_given, &mut random);
         Some((Purpose::Explore { sweep }, job, plans))
-    }
-
-    /// Whether a job that follows no recording may start from a stage, and so have that boot's seed and date.
-    ///
-    /// A retry's may not, since its conclusion rests on runs that have no install in common.
-    fn may_start_from_stages(&self) -> bool {
-        let Self { base, retry, settings, explorer, .. } = self;
-        let explores = retry.is_none() && settings.goal != Goal::Shrink;
-        explores
-            && base.after_setup
-            && !base.is_derived()
-            && base.staged_member().is_some()
-            && explorer.needs_one_boot()
-    }
-
-    /// Those stages, if the episode was submitted with this seed and date.
-    pub fn stages(&self, seed: Option<u64>, date_ns: Option<u64>) -> Vec<SharedPoint> {
-        let submitted =
-            self.may_start_from_stages().then(|| Episode { seed, date_ns, fork_at_ns: Some(0), ..self.base.clone() });
-        submitted.map(|it| it.stage_points(0)).unwrap_or_default()
     }
 
     /// The runs whose results it has asked to keep.
@@ -350,7 +335,9 @@ impl Search {
         };
         let retried = self.retry.iter().flat_map(Retry::findings);
         let to_reach = [AssertionKind::Always, AssertionKind::Sometimes, AssertionKind::Reachable];
+        let retry = self.retry.as_ref().map(Retry::status);
         SearchStatus {
+            seconds_left: self.seconds_left(elapsed, retry.as_ref()),
             never_reached: messages(&to_reach, |assertion| assertion.first_reached_ns.is_none()),
             never_true: messages(&[AssertionKind::Sometimes], |assertion| {
                 assertion.first_reached_ns.is_some() && assertion.first_true_ns.is_none()
@@ -366,7 +353,7 @@ impl Search {
             muted_passes: self.tally.muted_passes,
             assertions: self.assertion_table.counts(),
             coverage: Coverage { modules: self.explorer.edges.modules(), ..self.tally.coverage.clone() },
-            retry: self.retry.as_ref().map(Retry::status),
+            retry,
             ..self.status.clone()
         }
     }

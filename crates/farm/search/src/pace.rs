@@ -1,7 +1,7 @@
 //! What a search does as real time passes: when it stops looking, what it cuts off, and when it is over.
 
 use crate::{Purpose, Running, Search, watch::Leeway};
-use lockstep_api::{ClusterId, Goal};
+use lockstep_api::{ClusterId, Goal, Retried};
 use lockstep_episode::units::format_duration;
 use std::time::Duration;
 
@@ -81,6 +81,24 @@ impl Search {
             Goal::All | Goal::First => self.time() + self.time().max(LEAST_OVERTIME),
             Goal::Shrink | Goal::Retry => self.time(),
         }
+    }
+
+    /// An estimate of the real time that it needs to end by itself, if it has not ended and its runs so far give one.
+    pub(crate) fn seconds_left(&self, elapsed: Duration, retried: Option<&Retried>) -> Option<f64> {
+        if self.is_over(elapsed) {
+            return None;
+        }
+        let tries_left = self.found.iter().map(|found| found.shrinker.tries_left()).sum::<usize>() as u64;
+        let (ended, left) = match (retried, self.settings.goal) {
+            (Some(retried), _) => (retried.runs_ended.into(), retried.runs_left.into()),
+            (_, Goal::All | Goal::First) if self.is_looking(elapsed) => {
+                let pace = elapsed.as_secs_f64() / self.status.branches as f64;
+                let left = self.settings.branches.map(|most| most.get().saturating_sub(self.status.branches));
+                return Some((self.time() - elapsed).as_secs_f64().min(left.map_or(f64::MAX, |it| it as f64 * pace)));
+            }
+            _ => (self.status.branches + self.status.shrink_runs, tries_left),
+        };
+        (ended > 0 && left > 0).then(|| elapsed.as_secs_f64() * left as f64 / ended as f64)
     }
 
     /// Whether a branch could still change what it concludes.

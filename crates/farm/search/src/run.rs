@@ -24,6 +24,9 @@ pub struct Ancestor {
     pub boot: u32,
     #[serde(default)]
     pub setup_ns: Option<u64>,
+    /// The cluster that booted, if the job has the past that its trunk at `fork_at` has.
+    #[serde(skip)]
+    pub origin: Option<ClusterId>,
 }
 
 impl Job {
@@ -176,6 +179,7 @@ impl Run {
             until_ns,
             boot,
             setup_ns,
+            origin: None,
         })
     }
 }

@@ -35,6 +35,23 @@ pub fn counts(status: &SearchStatus) -> String {
     counts.into_iter().chain((status.shrink_runs > 0).then_some(shrinking)).join(", ")
 }
 
+/// How far one that runs has come, and what it expects to be left.
+pub fn progress(status: &SearchStatus) -> Vec<String> {
+    let of_retry = status.retry.iter().flat_map(|retried @ Retried { runs_ended, runs_left, .. }| {
+        let runs = format!("{runs_ended} of about {} runs", runs_ended + runs_left);
+        unfinished(retried).into_iter().chain([runs])
+    });
+    of_retry.chain(status.seconds_left.map(time_left)).collect()
+}
+
+pub fn time_left(left_s: f64) -> String {
+    format!("about {} left", seconds(left_s.ceil()))
+}
+
+fn unfinished(Retried { unfinished_passes: passes, .. }: &Retried) -> Option<String> {
+    (*passes > 0).then(|| format!("{passes} more after passed the failure's own faults, with other plans to come"))
+}
+
 /// The counts that are not 0.
 fn listed<const N: usize>(counts: [(u64, &str); N]) -> String {
     counts.into_iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")).join(", ")
@@ -106,6 +123,7 @@ pub fn remarks(status: &SearchStatus) -> Vec<String> {
         lines.push(format!("the failure: {}", retried.failure.headline()));
         lines.extend([("before", &retried.before), ("after", &retried.after)].map(|(when, of)| rate(when, of)));
         lines.extend((retried.file.runs() > 0).then(|| rate("the file as it is", &retried.file)));
+        lines.extend(unfinished(retried));
         lines.extend(limits(retried));
         lines.push(conclusion(retried));
     } else if status.goal != Goal::Shrink {
@@ -199,7 +217,17 @@ fn limits(retried: &Retried) -> Vec<String> {
     let early = "that counts as set-up, since the file has no `fork_at` to say when faults may come";
     let early = excused(&retried.early_failures_ns, "both programs", early);
     let late = excused(&retried.late_failures_ns, "the new programs", "that counts as the run's last check");
-    [early, late, untried].into_iter().flatten().filter(|_| retried.conclusion == Conclusion::Fixed).collect()
+    let runs = retried.after.passed + retried.after.failed_otherwise;
+    let rare = format!(
+        "{} would miss a failure in {:.0}% of runs 1 time in 20; more --runs find rarer ones",
+        counted(runs.into(), "run"),
+        100.0 * (1.0 - 0.05_f64.powf(f64::from(runs).recip()))
+    );
+    [early, late, untried, Some(rare)]
+        .into_iter()
+        .flatten()
+        .filter(|_| retried.conclusion == Conclusion::Fixed)
+        .collect()
 }
 
 pub fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -> String {
@@ -208,7 +236,9 @@ pub fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -
         Conclusion::Fixed => format!("it no longer fails that way; the chance that this is luck is {chance:.1e}"),
         Conclusion::StillFails => "it still fails that way".to_owned(),
         Conclusion::FailsOtherwise => "it fails in a way in which the old programs did not".to_owned(),
-        Conclusion::NoVerdict if after.no_verdict_reason.is_none() => format!("not all runs ended: {}", why(after)),
+        Conclusion::NoVerdict if after.no_verdict_reason.is_none() => {
+            "not all runs ended: it was cancelled, or time was up; raise --for".to_owned()
+        }
         Conclusion::NoVerdict => format!("the new programs' runs do not show a fix: {}", why(after)),
         Conclusion::TooSeldom if before.no_verdict * 2 > before.runs() => {
             format!("the old programs failed too seldom to tell, since most runs got no verdict: {}", why(before))

@@ -58,7 +58,7 @@ use std::{
 use switch::Switch;
 use verdict::Findings;
 
-const MAX_EVENTS: usize = 30_000;
+const MAX_EVENTS: usize = lockstep_record::Record::MAX_EVENTS;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct World {

@@ -3,7 +3,7 @@
 use super::{Power, World};
 use lockstep_device::{MAX_DRAW_KEYS, ToGuest};
 use lockstep_episode::{Branch, Episode, Fault, ForkPoint, Member, draw_key};
-use lockstep_record::EventKind;
+use lockstep_record::{EventKind, SeedChange};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -127,6 +127,16 @@ impl World {
         let (shared, own) = forks.split_at(forks.iter().take_while(|fork| fork.is_to_own_seed()).count());
         let trunks = self.plan.episode.seed.map(|boot| shared.iter().fold(boot, |seed, fork| fork.next_seed(seed)));
         own.first().and_then(|fork| fork.seed).or(trunks)
+    }
+
+    /// The changes of seed that came before any branch.
+    pub fn seed_changes(&self) -> Vec<SeedChange> {
+        let change = |&ForkPoint { at_ns, after_faults, seed, .. }: &ForkPoint| SeedChange {
+            at_ns,
+            after_faults,
+            bits: seed.unwrap_or(0),
+        };
+        self.lineage.forks.iter().take_while(|fork| fork.is_to_own_seed()).map(change).collect()
     }
 
     /// Redoes the earlier run's forks that come before the next fault.

@@ -59,7 +59,7 @@ pub struct Shrink {
     /// The folder of results of a run that failed
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// The most real time to take. It then writes the smallest so far
+    /// The most real time to take. It then writes the smallest so far, and exits with 3
     #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = units::parse_duration)]
     for_ns: u64,
     /// Write the new results to a folder in here
@@ -76,7 +76,7 @@ pub struct Retry {
     folder: PathBuf,
     /// An episode file with the same members, and the programs that are to be mended
     file: PathBuf,
-    /// How many runs the old programs get, and how many the new [default: 30, or up to 300 until it can tell]
+    /// How many runs the old programs get, and how many the new [default: 7 to 300, until the evidence is enough]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     runs: Option<u32>,
     /// The most real time to take

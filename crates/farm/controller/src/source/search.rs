@@ -85,9 +85,11 @@ pub struct Searching {
     search: Search,
     /// No job starts from a trunk, or leaves one.
     fresh: bool,
-    /// Where the jobs that follow no recording start. If none is kept, they boot with the search's own seed.
-    stages: Vec<SharedPoint>,
+    /// The stages, or the `fork_at`, at which jobs that follow no recording may start.
+    shared: Vec<SharedPoint>,
     seed: Option<u64>,
+    /// The keys of those points then hold that seed.
+    was_seed_given: bool,
     /// How it ended, if a later copy of the store saw it to its end.
     ended: Option<SearchStatus>,
     was_cancelled: bool,
@@ -108,7 +110,7 @@ impl Searching {
         date_ns: u64,
         fresh: bool,
     ) -> Self {
-        let Episode { seed: given_seed, date_ns: given_date_ns, .. } = episodes[episodes.len() - 1];
+        let submitted = episodes[episodes.len() - 1].outline();
         episodes.iter_mut().for_each(|episode| episode.settle(seed, date_ns));
         let (first, last) = (&episodes[0], &episodes[episodes.len() - 1]);
         let mut search = Search::new(last.clone(), settings, derive_seed(last.seed.unwrap_or(seed), "search"));
@@ -120,8 +122,9 @@ impl Searching {
             generation: 0,
             line: rand::random(),
             past: Vec::new(),
-            stages: if fresh { Vec::new() } else { search.stages(given_seed, given_date_ns) },
+            shared: if fresh { Vec::new() } else { search.shared_points(&submitted) },
             seed: last.seed,
+            was_seed_given: submitted.seed.is_some(),
             search,
             fresh,
             ended: None,
@@ -150,15 +153,24 @@ impl Searching {
 impl Source for Searching {
     fn next(&mut self) -> Option<Job> {
         let (job, next) = self.search.next(self.elapsed())?;
-        let (stops_ns, boot) = (next.stops_ns().filter(|_| !self.fresh), next.boot(job));
+        let (mut stops_ns, boot) = (next.stops_ns().filter(|_| !self.fresh), next.boot(job));
+        let (last, borrows) = (self.shared.last(), self.search.borrows_boot(&next));
         let lockstep_search::Job { mut episode, follow } = next;
         let key = stops_ns.and_then(|_| episode.boot_key(boot));
         let mut points = Vec::from_iter(key.map(|key| SharedPoint::at(0, key)));
-        if key.is_some() {
+        match last.map(|last| last.steps.is_some()) {
+            // If no stage is kept, it boots with the search's own seed.
+            Some(true) if key.is_none() && follow.is_none() => {
+                (points, episode.seed) = (self.shared.clone(), self.seed)
+            }
+            Some(false) if borrows && (!self.was_seed_given || episode.seed == self.seed) => {
+                (points, stops_ns) = (self.shared.clone(), None);
+            }
             // The recording may pass through it.
-            points.extend(self.stages.last().map(|last| SharedPoint { takers: Some(0), ..*last }));
-        } else if follow.is_none() && !self.stages.is_empty() {
-            (points, episode.seed) = (self.stages.clone(), self.seed);
+            Some(is_stage) if key.is_some() && (is_stage || follow.is_some_and(|it| it.origin.is_some())) => {
+                points.extend(last.map(|last| SharedPoint { takers: Some(0), ..*last }));
+            }
+            _ => {}
         }
         Some(Job {
             rank: job,

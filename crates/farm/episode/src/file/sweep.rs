@@ -3,10 +3,12 @@
 use super::{
     error::{Locate, Problem},
     faults::Names,
-    syntax::SweepTable,
+    syntax::{FinishTable, SweepTable},
     values::{At, Duration},
 };
-use crate::{Branch, Episode, Invalid, Span, Sweep, SweepAction, limits::BRANCHES_PER_TRUNK};
+use crate::{
+    Action, Branch, Episode, Fault, Invalid, Signal, Signalling, Span, Sweep, SweepAction, limits::BRANCHES_PER_TRUNK,
+};
 use oorandom::Rand64;
 
 /// `spared` has the names of members that it draws no fault for, unless it names them.
@@ -64,6 +66,24 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names, spared: &
     sweep.check(episode).map(|()| sweep).within(table)
 }
 
+/// The signals that tell the verdict members that a branch's faults are over. They may have exited by then.
+fn finishing(table: &FinishTable, drawn: &[Fault], episode: &Episode) -> Result<Vec<Fault>, Invalid> {
+    let last_ns = drawn.iter().chain(&episode.faults).map(|fault| fault.at_ns).chain(episode.fork_at_ns).max();
+    let at_ns = last_ns.unwrap_or(0).saturating_add(table.after.0);
+    let judges = (0..).zip(&episode.members).filter(|(_, it)| it.verdict);
+    let signal = |member| Signalling { member, process: table.process.clone(), signal: Signal::WINCH, expected: true };
+    let actions = Vec::from_iter(judges.map(|(member, _)| Action::Signal(signal(member))));
+    let nobody =
+        || Invalid::new("finish", "there is no verdict member to tell", "remove `finish`, and lower `duration`");
+    actions
+        .first()
+        .ok_or_else(nobody)?
+        .validate(episode.members.len())
+        .map_err(|it| Invalid { key: "finish", ..it })?;
+    let fault = |action| Fault { optional: true, ..Fault::new(at_ns, action) };
+    Ok(actions.into_iter().filter(|_| at_ns < episode.limit_ns).map(fault).collect())
+}
+
 /// Each branch has a random stream of its own, so raising `count` leaves the earlier branches as they were.
 pub fn branch(table: &SweepTable, sweep: &Sweep, episode: &Episode, number: u16) -> Result<Branch, Invalid> {
     let (mut random, mut spans) = (Rand64::new_inc(table.seed.into(), number.into()), Vec::new());
@@ -74,9 +94,13 @@ pub fn branch(table: &SweepTable, sweep: &Sweep, episode: &Episode, number: u16)
             Invalid::new("members", message, "draw for other `members`, or move those faults out of its time")
         })?);
     }
+    let mut faults = Span::flatten(&spans);
+    if let Some(finish) = &table.finish {
+        faults.extend(finishing(finish, &faults, episode)?);
+    }
     Ok(Branch {
         name: format!("{}-{number}", table.name.as_deref().unwrap_or("sweep")),
-        faults: Span::flatten(&spans),
+        faults,
         trunk: sweep.trunks.map_or(number / BRANCHES_PER_TRUNK as u16, |trunks| number % trunks),
     })
 }

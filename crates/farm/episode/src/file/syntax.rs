@@ -380,6 +380,19 @@ pub struct SweepTable {
     /// The files or folders that faults of a disk are drawn for, one at a time. Default: the whole disk.
     #[serde(default)]
     pub disk_paths: Vec<String>,
+    /// Tells drivers when a branch's faults are over, so that they can check and exit. That saves the rest of the run, and
+    /// would miss a failure that comes later, so it is off by default. Use it where `explain` shows a long time after
+    /// the last fault. See `journal/ending-early.md`.
+    pub finish: Option<FinishTable>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinishTable {
+    /// The time from a branch's last fault or recovery action.
+    pub after: Duration,
+    /// The verdict members' processes of this name then get `WINCH`, which a program with no handler ignores.
+    pub process: String,
 }
 
 fn default_count() -> u16 {

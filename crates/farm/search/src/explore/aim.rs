@@ -75,7 +75,8 @@ impl Rules {
             self.add_blindly(&mut spans, if calm && nth == 0 { 0 } else { usize::MAX }, base, random);
             spans
         };
-        let trunk = boot.sibling(Vec::new(), base.as_branch.clone());
+        let borrowed = boot.forks.iter().filter(|fork| base.as_branch.is_empty() && fork.is_to_own_seed());
+        let trunk = boot.sibling(Vec::new(), borrowed.chain(&base.as_branch).cloned().collect());
         let (episode, plans) =
             fork(base, number, &trunk, 0, self.fork_at_ns, (0..BRANCHES_PER_JOB).map(branch).collect());
         (Job { episode, follow: None }, plans)

@@ -14,7 +14,7 @@ const NO_PLAN: &str = "these results lack the failed branch's whole plan, which 
 
 impl Retry {
     pub fn status(&self) -> Retried {
-        let mut status = self.so_far();
+        let mut status = Retried { runs_left: self.runs_left(), ..self.so_far() };
         // The runs that are left when time is up may be the ones that fail or hang.
         if !self.is_done() && !matches!(status.conclusion, Conclusion::StillFails | Conclusion::FailsOtherwise) {
             (status.conclusion, status.after.no_verdict_reason) = (Conclusion::NoVerdict, None);
@@ -30,10 +30,16 @@ impl Retry {
         let file = self.file.as_ref().map(|file| file.rate.clone()).unwrap_or_default();
         // Another failure may have come in its place, unless the two have been seen together.
         let beside = self.otherwise.iter().filter(|others| others.is_subset(&self.companions)).count() as u32;
+        // That seed was picked for failing. If it counted, one that goes on and on would need only four failures by luck.
+        let has_gone_on = self.trials_begun / 2 > self.runs[0];
+        let failed = before.failed - u32::from(has_gone_on && self.own_seed_failed);
         let chance_with = |more: u32| {
             // The old programs' runs then count too, or their rate would seem higher than it is.
             let passed = before.passed + if more > 0 { before.failed_otherwise } else { 0 };
-            chance_of_so_few(&Rate { passed, ..before.clone() }, &Rate { passed: after.passed + more, ..after.clone() })
+            chance_of_so_few(
+                &Rate { failed, passed, ..before.clone() },
+                &Rate { passed: after.passed + more, ..after.clone() },
+            )
         };
         let could_have_told = chance_with(after.failed_otherwise) <= SIGNIFICANCE + ROUNDING;
         // Another failure may have taken just the runs that would have failed. So those count as failures on both sides too.
@@ -45,7 +51,7 @@ impl Retry {
             passed: (of.runs() - of.no_verdict).saturating_sub(failed),
             ..Rate::default()
         };
-        let looks = if self.trials_begun / 2 > self.runs[0] { LOOKS } else { 1.0 };
+        let looks = if has_gone_on { LOOKS } else { 1.0 };
         let at_worst = looks * chance_of_so_few(&share(before.failed + hidden_before, &before), &share(hidden, &after));
         let chance = chance_with(beside).max(if hidden > 0 { at_worst.min(1.0) } else { 0.0 });
         let has_grown = chance_of_so_few(&share(hidden, &after), &share(hidden_before, &before)) <= SIGNIFICANCE;
@@ -95,6 +101,9 @@ impl Retry {
             early_failures_ns,
             late_failures_ns,
             other_failures_in_plan: self.other_failures_in_plan,
+            runs_ended: self.runs_ended,
+            runs_left: 0,
+            unfinished_passes: self.trials.values().filter(|it| it.is_shifting && it.others.is_empty()).count() as u32,
             chance,
             conclusion,
         }

@@ -46,6 +46,10 @@ impl FileRun {
         self.given.clear();
     }
 
+    pub fn runs_left(&self) -> u32 {
+        self.left.len() as u32
+    }
+
     pub fn is_done(&self) -> bool {
         self.left.is_empty()
     }

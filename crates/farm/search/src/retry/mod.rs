@@ -10,10 +10,12 @@
 mod bursts;
 mod conclusion;
 mod cues;
+mod enough;
 mod file;
 mod gaps;
 mod lacks;
 mod margins;
+mod queue;
 mod shifts;
 mod side;
 mod target;
@@ -28,10 +30,11 @@ use crate::{
 use file::FileRun;
 use gaps::Gaps;
 use lacks::Lacks;
-use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, NoVerdictKind, RetrySettings};
+use lockstep_api::{ClusterId, FailureKind, Finding, NoVerdictKind, RetrySettings};
 use lockstep_episode::{Episode, derive_seed, units::format_duration};
 use lockstep_record::{Cause, Outcome, Record};
 use margins::{Margin, Margins};
+use queue::Queue;
 use serde::{Deserialize, Serialize};
 use shifts::{Shift, Times};
 use side::Side;
@@ -40,7 +43,7 @@ use target::{Aimed, Target};
 use whole::Whole;
 
 const MAX_RUNS: u32 = 1000;
-/// The least and most runs, unless the user says.
+/// The usual and the most runs, unless the user says.
 const DEFAULT_RUNS: [u32; 2] = [30, 300];
 
 #[derive(Serialize, Deserialize)]
@@ -78,11 +81,25 @@ pub struct Retry {
     margins: Margins,
     /// With the old programs, and with the new.
     sides: [Side; 2],
-    /// The least and most that each gets.
+    /// The usual and the most that each gets.
     runs: [u32; 2],
+    /// The user has given no count. A retry that an earlier version began keeps to its plan.
+    #[serde(default)]
+    may_stop_early: bool,
     /// Even numbers are the old programs'. Each pair has one seed.
     trials_begun: u32,
-    /// The trials that have begun and not ended, and those of them whose next run has not been given out.
+    /// The old programs have failed again with the failure's own seed.
+    #[serde(default)]
+    own_seed_failed: bool,
+    /// How many have got their shifts.
+    #[serde(default)]
+    trials_shifted: u32,
+    /// How many runs have ended, and for each side how many of those were no shifts.
+    #[serde(default)]
+    runs_ended: u32,
+    #[serde(default)]
+    aiming_runs: [u32; 2],
+    /// The trials that have begun and not ended, and those of them whose next aimed run has not been given out.
     trials: BTreeMap<u32, Trial>,
     ready: VecDeque<u32>,
 }
@@ -115,11 +132,33 @@ struct Trial {
     /// One of those other ways may have been the failure itself.
     #[serde(default)]
     is_doubtful: bool,
-    /// What it goes on with after those plans, the last first.
-    #[serde(default)]
-    shifts: Vec<Shift>,
+    /// What it goes on with after those plans.
+    #[serde(flatten)]
+    shifts: Queue,
     #[serde(default)]
     is_shifting: bool,
+    /// Which share of the shifts is its own.
+    #[serde(default)]
+    share: u32,
+    /// A run of it that had none of the faults that move, and did not fail.
+    #[serde(default)]
+    calm: Option<Run>,
+    #[serde(default)]
+    aiming_runs: u32,
+}
+
+/// Names a run: its trial, and which shift of that it is.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ticket {
+    trial: u32,
+    #[serde(default)]
+    shift: Option<u32>,
+}
+
+impl Trial {
+    fn add_shifts(&mut self, shifts: Vec<Shift>) {
+        self.shifts.add(shifts.into_iter().map(|shift| shift.following_further(self.calm.as_ref())));
+    }
 }
 
 impl Retry {
@@ -191,27 +230,40 @@ impl Retry {
             margins: Margins::default(),
             sides,
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
+            may_stop_early: settings.runs.is_none(),
             trials_begun: 0,
+            own_seed_failed: false,
+            trials_shifted: 0,
+            runs_ended: 0,
+            aiming_runs: [0; 2],
             trials: BTreeMap::new(),
             ready: VecDeque::new(),
         }
     }
 
-    /// A trial's number, and its next run.
-    pub fn next(&mut self) -> Option<(u32, Job, Plan)> {
-        let number = self.ready.pop_front().or_else(|| self.begin())?;
-        let Trial { aimed, follow, shifts, is_shifting, .. } = &self.trials[&number];
-        if let Some(Shift { plan, follow, failed, .. }) = shifts.last().filter(|_| *is_shifting) {
-            let episode = plan.episode(&self.sides[usize::from(failed.is_none())].episode, u64::MAX);
-            return Some((number, Job { episode, follow: *follow }, plan.clone()));
+    /// The first few trials aim before any shift runs, since that shows soonest that a change is no fix.
+    pub fn next(&mut self) -> Option<(Ticket, Job, Plan)> {
+        let is_early = self.trials_begun < 2 * enough::LEAST_PAIRS;
+        let aiming = self.ready.pop_front().or_else(|| is_early.then(|| self.begin())?);
+        if aiming.is_none()
+            && let Some(shift) = self.next_shift()
+        {
+            return Some(shift);
         }
+        let number = aiming.or_else(|| self.begin())?;
+        let Trial { aimed, follow, .. } = &self.trials[&number];
         let plan = self.target.plan(aimed);
         let episode = plan.episode(&self.sides[number as usize % 2].episode, u64::MAX);
-        Some((
-            number,
-            Job { episode: Episode { cues: self.target.next_cues(aimed), ..episode }, follow: *follow },
-            plan,
-        ))
+        let job = Job { episode: Episode { cues: self.target.next_cues(aimed), ..episode }, follow: *follow };
+        Some((Ticket { trial: number, shift: None }, job, plan))
+    }
+
+    fn next_shift(&mut self) -> Option<(Ticket, Job, Plan)> {
+        self.trials.iter_mut().filter(|(_, trial)| trial.is_shifting).find_map(|(&number, trial)| {
+            let (shift, Shift { plan, follow, failed, .. }) = trial.shifts.next()?;
+            let episode = plan.episode(&self.sides[usize::from(failed.is_none())].episode, u64::MAX);
+            Some((Ticket { trial: number, shift: Some(shift) }, Job { episode, follow: *follow }, plan.clone()))
+        })
     }
 
     /// The next trunk of the new episode. Like shifts, its branches can only withhold `fixed`.
@@ -224,17 +276,6 @@ impl Retry {
         self.sides[1].rate.failed > 0 || self.file.as_ref().is_some_and(|file| file.rate.failed > 0)
     }
 
-    /// Stopping once the old programs have failed often enough is fair: that many failures in a row would be as unlikely
-    /// to be all theirs whenever it stopped.
-    fn wants_trial(&self) -> bool {
-        let ([least, most], pairs) = (self.runs, self.trials_begun / 2);
-        let may_tell = || {
-            let status = self.so_far();
-            status.conclusion == Conclusion::TooSeldom && status.before.no_verdict < status.before.passed
-        };
-        self.trials_begun % 2 == 1 || pairs < least || pairs < most && may_tell()
-    }
-
     fn begin(&mut self) -> Option<u32> {
         let number = self.wants_trial().then_some(self.trials_begun)?;
         self.trials_begun += 1;
@@ -242,23 +283,60 @@ impl Retry {
         // and any change might pass with it. So it counts only once.
         let (pair, old) = (number / 2, &self.sides[0].episode);
         let seed = old.seed.map(|seed| if pair == 0 { seed } else { derive_seed(seed, &format!("retry {pair}")) });
-        let (aimed, (follow, later, others, was_cut_short, lacks, is_doubtful, shifts, is_shifting)) =
-            (self.target.start(seed, number % 2 == 1), Default::default());
+        let aimed = self.target.start(seed, number % 2 == 1);
+        let (follow, later, others, was_cut_short, lacks, is_doubtful) = Default::default();
+        let (shifts, is_shifting, share, calm, aiming_runs) = Default::default();
         self.trials.insert(
             number,
-            Trial { aimed, follow, later, others, was_cut_short, lacks, is_doubtful, shifts, is_shifting },
+            Trial {
+                aimed,
+                follow,
+                later,
+                others,
+                was_cut_short,
+                lacks,
+                is_doubtful,
+                shifts,
+                is_shifting,
+                share,
+                calm,
+                aiming_runs,
+            },
         );
         Some(number)
     }
 
     /// Hears how a trial's run ended. `unmuted` gives those of its failures that the user does not know of.
-    pub fn hear(&mut self, number: u32, run: Run, record: &Record, unmuted: impl FnOnce() -> Vec<FailureKind>) {
+    pub fn hear(&mut self, ticket: Ticket, run: Run, record: &Record, unmuted: impl FnOnce() -> Vec<FailureKind>) {
+        let number = ticket.trial;
+        // One shift may have ended its trial while others ran.
         let Some(mut trial) = self.trials.remove(&number) else { return };
-        match trial.shifts.pop_if(|_| trial.is_shifting) {
-            Some(shift) if shift.is_whole => return self.hear_of_whole(number, trial, shift, run, record, unmuted),
-            Some(shift) => return self.hear_of_shift(number, trial, shift, run, record),
-            None => {}
+        self.runs_ended += 1;
+        match ticket.shift.and_then(|shift| trial.shifts.take(shift)) {
+            Some(shift) if shift.is_whole => self.hear_of_whole(number, trial, shift, run, record, unmuted),
+            Some(shift) => self.hear_of_shift(number, trial, shift, run, record),
+            None => self.hear_of_aimed(number, trial, run, record, unmuted),
         }
+        self.end_needless_shifts();
+    }
+
+    fn end_needless_shifts(&mut self) {
+        let has_recurred = self.has_recurred();
+        for (number, trial) in Vec::from_iter(self.trials.extract_if(.., |_, it| has_recurred && it.is_shifting)) {
+            self.shift_or_end(number, trial);
+        }
+    }
+
+    fn hear_of_aimed(
+        &mut self,
+        number: u32,
+        mut trial: Trial,
+        run: Run,
+        record: &Record,
+        unmuted: impl FnOnce() -> Vec<FailureKind>,
+    ) {
+        trial.aiming_runs += 1;
+        self.aiming_runs[number as usize % 2] += 1;
         let (side, has_failed) = (&mut self.sides[number as usize % 2], !failure::all(record).is_empty());
         // A run that lacks some faults only serves to aim the next, and may be over sooner than one that has them all.
         let only_aims = !self.target.is_whole(&trial.aimed) && record.cause() == Some(Cause::Early);
@@ -266,6 +344,9 @@ impl Retry {
             return self.go_on(number, trial);
         } else if !has_failed && !only_aims && lack_of_verdict(&side.episode, record).is_some() {
             return side.note_no_verdict(record.reason.clone());
+        }
+        if number % 2 == 1 && !has_failed && trial.calm.is_none() && run.plan.spans.is_empty() {
+            trial.calm = Some(run.clone());
         }
         let mut next = self.target.place_next(&trial.aimed, record);
         // A run that fails may only have lacked the next fault, which starts a server again, say. And a killed verdict
@@ -285,13 +366,17 @@ impl Retry {
             }
             trial.was_cut_short = has_failed && (missed.is_some() || !self.target.is_whole(&trial.aimed));
             if number % 2 == 1 && self.target.is_whole(&trial.aimed) {
-                trial.shifts = self.shifts_of(number / 2, &run, record);
+                // Few trials must try every time, so one that ends before its shifts leaves its share to the next.
+                trial.share = if self.may_stop_early { self.trials_shifted } else { number / 2 };
+                self.trials_shifted += 1;
+                trial.add_shifts(self.shifts_of(trial.share, &run, record));
             }
         }
         if number % 2 == 1 && !has_failed && self.target.is_whole(&trial.aimed) {
             self.gaps.note_survival(shifts::start_ns(&run.plan));
         }
         if has_failed && has_ended && self.hear_of_failures(number, &mut trial, &run, record, unmuted()) {
+            self.own_seed_failed |= number == 0;
             let rank = (!self.target.is_whole(&trial.aimed), number);
             if number.is_multiple_of(2) && self.recurrence.rank.is_none_or(|least| rank < least) {
                 let lacks = Lacks::of(trial.aimed.spans(), &self.sides[0].episode, record);
@@ -311,12 +396,12 @@ impl Retry {
         }
     }
 
-    /// What the new programs' `nth` trial goes on with after its aimed run, the last first.
+    /// What the new programs' trial with the `nth` share goes on with after its aimed run.
     fn shifts_of(&mut self, nth: u32, run: &Run, record: &Record) -> Vec<Shift> {
         let episode = &self.sides[1].episode;
         let whole = self.whole.as_ref().map(|whole| whole.plan(run.plan.seed, episode.latency_ns));
         self.times.range_ns(episode, run).into_iter().for_each(|range_ns| self.gaps.widen(range_ns));
-        let mut all = self.times.shifts(episode, run, whole.as_ref(), nth, self.runs[0]);
+        let mut all = self.times.shifts(episode, run, whole.as_ref(), nth, self.least_pairs());
         all.extend(shifts::survey(run, nth).filter(|_| !record.timeline.busy_ns.is_empty()));
         all.extend(whole.map(|whole| Shift::whole(whole, run)));
         all
@@ -325,7 +410,7 @@ impl Retry {
     /// Shifts can only withhold `fixed`, so there are none once the failure has come again.
     fn shift_or_end(&mut self, number: u32, trial: Trial) {
         if !trial.shifts.is_empty() && !self.has_recurred() {
-            return self.go_on(number, Trial { is_shifting: true, follow: None, ..trial });
+            return drop(self.trials.insert(number, Trial { is_shifting: true, follow: None, ..trial }));
         }
         let side = &mut self.sides[number as usize % 2];
         if trial.others.is_empty() {
@@ -358,7 +443,7 @@ impl Retry {
             self.other_failures_in_plan += u32::from(was_clean);
             trial.was_cut_short |= missed.is_some();
         } else if shift.follow.is_some() && could_not_follow(record) {
-            trial.shifts.push(Shift { follow: None, ..shift });
+            trial.shifts.add([Shift { follow: None, ..shift }]);
         } else if lack_of_verdict(&new.episode, record).is_some() {
             return new.note_no_verdict(record.reason.clone());
         } else if missed.is_some() {
@@ -373,6 +458,7 @@ impl Retry {
         let own = self.recurrence_in(&all);
         let Some(file) = &mut self.file else { return };
         let Some(alone) = file.take(trunk, branch) else { return };
+        self.runs_ended += 1;
         if let Some(own) = own {
             file.rate.failed += 1;
             let run = Run { plan: Plan::of(&alone), ..run };
@@ -387,6 +473,7 @@ impl Retry {
         } else {
             file.rate.failed_otherwise += 1;
         }
+        self.end_needless_shifts();
     }
 
     /// The one of a run's failures that is the failure in question, if the new programs had them.
@@ -402,7 +489,7 @@ impl Retry {
     /// Only the failure in question counts in such a run.
     fn hear_of_shift(&mut self, number: u32, mut trial: Trial, mut shift: Shift, run: Run, record: &Record) {
         if let Some(aimed) = &shift.surveys {
-            trial.shifts.extend(self.times.at_bursts(&self.sides[1].episode, aimed, record, number / 2));
+            trial.add_shifts(self.times.at_bursts(&self.sides[1].episode, aimed, record, trial.share));
             return self.shift_or_end(number, trial);
         }
         let (all, start_ns) = (failure::all(record), shifts::start_ns(&shift.plan));
@@ -433,7 +520,7 @@ impl Retry {
             }
             (None, own, _) => {
                 if own.is_some() || shift.follow.is_some() && could_not_follow(record) {
-                    trial.shifts.push(Shift { follow: None, failed: own.map(|own| (run, own)), ..shift });
+                    trial.shifts.add([Shift { follow: None, failed: own.map(|own| (run, own)), ..shift }]);
                 }
                 None
             }
@@ -487,7 +574,9 @@ impl Retry {
 
     /// The runs that are under way will never be heard of.
     pub fn restart(&mut self) {
-        self.ready = self.trials.keys().copied().collect();
+        self.ready = self.trials.iter().filter(|(_, trial)| !trial.is_shifting).map(|(number, _)| *number).collect();
+        self.trials.values_mut().for_each(|trial| trial.shifts.restart());
+        self.end_needless_shifts();
         self.file.iter_mut().for_each(FileRun::restart);
     }
 
@@ -518,9 +607,11 @@ impl Retry {
     /// The runs whose results it needs.
     pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
         let followed = self.trials.values().flat_map(|trial| trial.later.iter().map(|it| it.1).chain([trial.follow]));
-        let shifts = || self.trials.values().flat_map(|trial| &trial.shifts);
+        let shifts = || self.trials.values().flat_map(|trial| trial.shifts.iter());
         let followed = followed.chain(shifts().map(|it| it.follow)).flatten().map(|ancestor| ancestor.cluster);
         let followed = followed.chain(shifts().filter_map(|it| Some(it.failed.as_ref()?.0.cluster)));
+        let followed = followed.chain(self.trials.values().filter_map(|trial| Some(trial.calm.as_ref()?.cluster)));
+        let followed = followed.chain(shifts().filter_map(|it| Some(it.surveys.as_ref()?.cluster)));
         followed.chain(self.findings().iter().map(|finding| finding.cluster))
     }
 }

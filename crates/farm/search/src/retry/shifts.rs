@@ -15,6 +15,7 @@ use lockstep_episode::{Action, Episode, Fault, Span, Sweep, SweepAction};
 use lockstep_record::Record;
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// A retry tries at least so many times, and each of its trials so many.
 const OF_A_RETRY: u32 = 32;
@@ -54,6 +55,32 @@ impl Shift {
     pub fn whole(plan: Plan, run: &Run) -> Self {
         Self { is_whole: true, ..Self::of(plan, run) }
     }
+
+    /// Has it follow a run with no faults, if it is the same as that for longer. Shifts to later times then share their way there.
+    pub fn following_further(self, calm: Option<&Run>) -> Self {
+        let until_ns = |follow: Option<Ancestor>| follow.map(|ancestor| ancestor.until_ns);
+        let other = calm.filter(|_| !self.is_whole && self.surveys.is_none()).and_then(|calm| {
+            calm.follow_until(Some(self.plan.same_until_ns(&calm.plan)).filter(|at_ns| *at_ns < calm.end_ns)?)
+        });
+        if until_ns(other) > until_ns(self.follow) { Self { follow: other, ..self } } else { self }
+    }
+
+    /// With those that come of it.
+    pub fn about_how_many_runs(&self) -> usize {
+        1 + if self.surveys.is_some() { 2 * BURSTS_OF_A_SURVEY } else { 0 }
+    }
+}
+
+/// The turns of the shifts that the shares before the `nth` have, if at least so many trials get one.
+fn turns_before(nth: u32, trials: u32) -> u32 {
+    (OF_A_RETRY.div_ceil(trials) * nth.min(trials)).max(OF_A_TRIAL * nth)
+}
+
+/// The runs that these shares will take. A turn has a shift of all faults, and half as many again of each other kind.
+pub fn about_how_many(shares: Range<u32>, trials: u32) -> u32 {
+    let turns = turns_before(shares.end, trials).saturating_sub(turns_before(shares.start, trials));
+    let surveys = shares.clone().filter(|nth| *nth < SURVEYS).count() * (1 + 2 * BURSTS_OF_A_SURVEY);
+    2 * turns + (shares.len() + surveys) as u32
 }
 
 /// A run without the faults that may move, if the `nth` trial is to make one.
@@ -154,8 +181,8 @@ impl Times {
 
     /// The shifts of the `nth` of at least so many trials, from a run of `episode` that had all its faults.
     pub fn shifts(&self, episode: &Episode, run: &Run, whole: Option<&Plan>, nth: u32, trials: u32) -> Vec<Shift> {
-        let (spans, count) = (&run.plan.spans, OF_A_RETRY.div_ceil(trials).max(OF_A_TRIAL));
-        let turns = |part: u32| nth * count / part..(nth + 1) * count / part;
+        let spans = &run.plan.spans;
+        let turns = |part: u32| turns_before(nth, trials) / part..turns_before(nth + 1, trials) / part;
         let (from_ns, windows_ns) = (self.soonest_ns(episode, &run.plan), self.windows_ns(episode, run.end_ns));
         let until_ns = self.until_ns(run, &windows_ns);
         // The later faults alone move only from a moment at which none is in force, and never nearer to the earlier ones.
@@ -170,7 +197,9 @@ impl Times {
         let says_when = |(sweep, [_, until_ns]): &(&Sweep, [u64; 2])| {
             Rules::says_when(sweep) && spans.iter().all(|span| span.start.at_ns <= *until_ns)
         };
-        let last = turns(3).filter(|_| !windows_ns.iter().any(says_when));
+        // Only a survival nearer to the end tells a bug from a last check, so even the shortest retry needs sixteen.
+        let of_last = |nth| turns_before(nth, trials).min(OF_A_RETRY).div_ceil(2).max(turns_before(nth, trials) / 3);
+        let last = (of_last(nth)..of_last(nth + 1)).filter(|_| !windows_ns.iter().any(says_when));
         let last = last.filter_map(|turn| delayed(&firsts, [until_ns, run.end_ns], turn));
         let timed =
             |plan: &Plan| Vec::from_iter(Span::flatten(&plan.spans).into_iter().map(|it| (it.at_ns, it.action)));

@@ -201,6 +201,10 @@ impl Target {
         (aimed.spans.len(), Way::all().into_iter().map(|way| self.place(&mut aimed.clone(), way, record).1).collect())
     }
 
+    pub fn faults(&self) -> usize {
+        self.steps.len()
+    }
+
     pub fn is_whole(&self, aimed: &Aimed) -> bool {
         aimed.spans.len() == self.steps.len()
     }

@@ -28,6 +28,8 @@ const PRECISION: u64 = 8;
 const FEW_FAULTS: usize = 6;
 /// Computing is measured afresh after an edit, so an edit may pass once and fail the next time.
 const TRIES: usize = 3;
+/// About what it takes to find how long a fault must last.
+const TRIES_TO_SHORTEN: usize = 6;
 
 #[derive(Serialize, Deserialize)]
 pub struct Shrinker {
@@ -111,6 +113,19 @@ impl Shrinker {
 
     pub fn is_done(&self) -> bool {
         self.step == Step::Done
+    }
+
+    /// An estimate of the tries that have yet to end, if no more faults can go.
+    pub fn tries_left(&self) -> usize {
+        let (faults, of_round) = (self.best.run.faults_that_happened(), self.waiting.len() + self.under_way.len());
+        let shortenings = |first| (first..faults).filter(|span| self.length_to_try(*span, 0).is_some()).count();
+        let later = match self.step {
+            Step::Drop { count: 1 } if self.shortened => 0,
+            Step::Drop { count } => shortenings(0) * TRIES_TO_SHORTEN + faults * TRIES * count.min(2),
+            Step::Shorten { span, .. } => shortenings(span) * TRIES_TO_SHORTEN + faults * TRIES,
+            Step::Done => 0,
+        };
+        of_round + later
     }
 
     /// A try, unless all of this round's are under way.

@@ -92,6 +92,21 @@ impl Curve {
         }
     }
 
+    /// An estimate of the runs that come after those that are [wanted](Self::wanted) now.
+    pub fn later_runs(&self) -> u32 {
+        let points = self.points();
+        let widths_ns = points.windows(2).map(|pair| pair[1].at_ns - pair[0].at_ns);
+        let width_ns = match Self::cut(&points) {
+            Some(cut) => (points[cut].at_ns - points[cut - 1].at_ns) / PARTS,
+            None => widths_ns.max().unwrap_or(0),
+        };
+        let narrowings =
+            std::iter::successors(Some(width_ns), |it| Some(it / PARTS)).take_while(|it| *it > self.enough_ns);
+        let is_judging = Self::cut(&points).is_some() && width_ns * PARTS <= self.enough_ns;
+        let judging = if is_judging { 0 } else { 2 * (JUDGING_RUNS[0] - FIRST_RUNS) };
+        narrowings.count() as u32 * (PARTS as u32 - 1) * FIRST_RUNS + judging
+    }
+
     /// The narrowest span around the best cut whose ends surely differ.
     pub fn jump(&self) -> Option<Jump> {
         let points = self.points();

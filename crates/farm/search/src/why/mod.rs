@@ -8,6 +8,7 @@ use crate::{edits, run::pair};
 use curve::Curve;
 use lockstep_episode::{Episode, Follow, ForkPoint, Span};
 use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 
 const FIRST_STEPS: u64 = 6;
 /// With more faults, the first round does not fork around each.
@@ -75,7 +76,15 @@ impl Inquiry {
             }
         }
         self.tries += tries.len() as u32;
+        // One try of each time comes first. That leaves a trunk there for the others, and soon gives the whole curve roughly.
+        let mut counts = BTreeMap::new();
+        tries.sort_by_cached_key(|it| (*counts.entry(it.at_ns).and_modify(|count| *count += 1).or_insert(0), it.at_ns));
         tries
+    }
+
+    /// An estimate of the tries that come after this round.
+    pub fn later_tries(&self) -> u32 {
+        self.curves.iter().map(|(_, curve)| curve.later_runs()).sum()
     }
 
     fn has_faults_from(&self, at_ns: u64) -> bool {
@@ -101,16 +110,47 @@ impl Inquiry {
         Episode { name, ..episode }
     }
 
-    /// For a try that got a verdict.
-    pub fn hear(&mut self, tried: Try, failed_alike: bool) {
+    /// Takes in whether each try of a round failed alike, as far as they have ended. Failures may end sooner than passes, so
+    /// of each time's tries only those count that come before the first which has not.
+    pub fn hear_round(&mut self, tries: &[Try], failed_alike: &[Option<bool>]) {
+        let mut open = BTreeSet::new();
+        for (tried, failed_alike) in tries.iter().zip(failed_alike) {
+            match failed_alike.filter(|_| !open.contains(&tried.at_ns)) {
+                Some(failed_alike) => self.hear(*tried, failed_alike),
+                None => drop(open.insert(tried.at_ns)),
+            }
+        }
+    }
+
+    fn hear(&mut self, tried: Try, failed_alike: bool) {
         let is_of_both = !self.has_faults_from(tried.at_ns);
         let curves = self.curves.iter_mut().filter(|(kind, _)| is_of_both || *kind == tried.later_faults);
         curves.for_each(|(_, curve)| curve.hear(tried.at_ns, failed_alike));
     }
 
     pub fn answers(&self) -> Vec<Answer> {
-        let answer =
-            |(kind, curve): &(_, Curve)| Answer { later_faults: *kind, points: curve.points(), jump: curve.jump() };
+        let answer = |(kind, curve): &(_, Curve)| {
+            let points = curve.points().into_iter().filter(|point| point.runs > 0).collect();
+            Answer { later_faults: *kind, points, jump: curve.jump() }
+        };
         self.curves.iter().map(answer).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_episode::Member;
+
+    #[test]
+    fn a_round_that_is_stopped_does_not_favour_the_forks_that_end_soonest() {
+        let mut inquiry = Inquiry::new(Episode::new("e", vec![Member::new("m", ["true"])]), 6000 * MILLISECOND_NS);
+        let tries = inquiry.next_round();
+        let times = tries.len() / 4;
+        assert!(tries[..times].is_sorted_by(|one, next| one.at_ns < next.at_ns));
+        // Of each time's four, the second is still on its way to a pass.
+        inquiry.hear_round(&tries, &[Some(false), None, Some(true), Some(true)].map(|it| vec![it; times]).concat());
+        let points = &inquiry.answers()[0].points;
+        assert!(points.len() == times && points.iter().all(|it| (it.runs, it.failed) == (1, 0)), "{points:?}");
     }
 }

@@ -8,6 +8,7 @@ mod ladder;
 mod origins;
 mod planted;
 mod retries;
+mod sequential;
 mod spells;
 mod twins;
 

@@ -35,7 +35,8 @@ pub(super) fn prefix_until(episode: &Episode, until_ns: Option<u64>) -> Option<P
         (Some(follow), Some(_)) => vec![SharedPoint::at(0, episode.boot_key(&follow.recording)?)],
         _ => vec![episode.point_until(until_ns?)?],
     };
-    Some(Prefix { points, branches: 1, stops_ns: episode.follow.as_ref().and(until_ns).map(|until_ns| [until_ns; 2]) })
+    let stops_ns = episode.follow.as_ref().and(until_ns).map(|until_ns| [until_ns; 2]);
+    Some(Prefix { points, branches: 1, stops_ns, origin: None })
 }
 
 impl Farm {

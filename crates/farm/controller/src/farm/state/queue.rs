@@ -171,6 +171,7 @@ impl Queue {
             points: points.clone(),
             branches,
             stops_ns: open.job.stops_ns,
+            origin: open.job.ancestor.and_then(|ancestor| ancestor.origin),
         })
     }
 

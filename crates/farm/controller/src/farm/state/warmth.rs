@@ -130,7 +130,7 @@ mod tests {
 
     fn prefix(points: usize) -> Prefix {
         let points = (1..).zip(&KEYS[..points]).map(|(at_ns, &key)| SharedPoint::at(at_ns, key));
-        Prefix { points: points.collect(), branches: 20, stops_ns: None }
+        Prefix { points: points.collect(), branches: 20, stops_ns: None, origin: None }
     }
 
     #[test]

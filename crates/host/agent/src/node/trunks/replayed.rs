@@ -77,6 +77,9 @@ impl Node {
             latest = Some((label.at_ns, paused));
         }
         latest = latest.or_else(|| Some((0, self.stage_on_the_way(lineage.prefix.as_ref()?, spec)?)));
+        if latest.is_none() {
+            latest = self.borrowed_trunk(key, spec, &lineage).await;
+        }
         for at_ns in stops_ns {
             if !(next_ns(&latest)..leaves_ns).contains(&at_ns) {
                 continue;
@@ -101,6 +104,36 @@ impl Node {
         let key = prefix.points.last().filter(|point| point.steps.is_some())?.key;
         let is_it = |trunk: &&Trunk| trunk.key == key && trunk.boot.epoch_ns == spec.epoch_ns;
         Some(self.state.lock().trunks.iter().find(is_it)?.paused.clone())
+    }
+
+    /// The trunk at `fork_at` of the boot that a launch follows, with that time. `own_key` is that of the launch's recordings.
+    async fn borrowed_trunk(
+        &self,
+        own_key: PrefixKey,
+        spec: &PartSpec,
+        lineage: &Arc<ForkLineage>,
+    ) -> Option<(u64, Arc<Paused>)> {
+        let prefix = lineage.prefix.as_ref()?;
+        let (origin, point) = (prefix.origin?, prefix.points.last().filter(|it| it.at_ns > 0 && it.steps.is_none())?);
+        let is_it = |it: &&Trunk| [point.key, own_key].contains(&it.key) && it.boot.id == origin && it.past.is_none();
+        if let Some(trunk) = self.state.lock().trunks.iter().find(is_it) {
+            return Some((point.at_ns, trunk.paused.clone()));
+        }
+        let own = self.spec_of_trunk(spec);
+        let Restored { part, label, .. } = self.restore_head(point.key, origin, &own).await?;
+        let paused = Arc::new(Paused { part, folder: own.folder, lineage: lineage.clone() });
+        // It now follows a recording, so it must not be under the key by which other episodes look for it.
+        self.keep(Trunk {
+            key: own_key,
+            boot: Boot::serving(origin, spec.epoch_ns, u32::MAX),
+            takers: None,
+            memory_bytes: label.memory_bytes,
+            cost: label.cost,
+            expires: Instant::now() + MAX_IDLE,
+            past: None,
+            paused: paused.clone(),
+        });
+        Some((point.at_ns, paused))
     }
 
     /// The last one before a time that has had an episode's past. Those on the way to it count as used too.

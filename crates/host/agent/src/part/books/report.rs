@@ -51,6 +51,7 @@ impl Report {
         (record.clock_ns, record.warps, record.skipped_ns) = (position.now_ns, position.seq, position.offset_ns);
         record.wall_ns = self.wall_ns();
         record.seed = world.own_seed().or(record.seed);
+        record.seed_changes = world.seed_changes();
         record.real_time.hosts = 1;
         record.busy_ns += stats.busy_ns;
         record.transit_ns += stats.transit_ns;
