@@ -43,8 +43,8 @@ def build_programs(scratch: Scratch) -> None:
     subprocess.run(["javac", app / "Window.java"], check=True)
 
 
-def found(scratch: Scratch, cpus: int, command: str, seed: int, beside_busy: bool = False) -> int:
-    episode = f"seed = {seed}\n" + member("guest", command.split(), {"/app": "app"}, cpus=cpus, verdict=True)
+def found(scratch: Scratch, cpus: int, command: str, seed: int, beside_busy: bool = False, top: str = "") -> int:
+    episode = f"{top}seed = {seed}\n" + member("guest", command.split(), {"/app": "app"}, cpus=cpus, verdict=True)
     if beside_busy:
         episode += member("busy", ["sh", "-c", "while :; do i=$((i + 1)); done"], count=2)
     if (cpus, command) in RACES.values():

@@ -37,6 +37,9 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Long bursts side by side](strides.md)
 - [One boot on eight cores](promises-in-bursts.md): *partly replaced by [lanes-in-step.md](lanes-in-step.md)*
 - [Lanes that pay for kubeadm](lanes-in-step.md)
+- [Two thousand members](two-thousand-members.md)
+- [Cores that an episode claims](claimed-cores.md)
+- [Slow links within a window](slow-links-in-windows.md)
 - [Waiting in line, and a second look at a turn's cost](waiting-in-line.md)
 - [What Lockstep costs large programs](large-programs.md)
 - [Places as counts of calls, steps from a copy, and huge pages again](counted-places.md)

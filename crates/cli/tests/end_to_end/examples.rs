@@ -67,6 +67,16 @@ fn jetstream_loses_no_acknowledged_message() {
 }
 
 #[test]
+fn serf_finds_a_lost_zone_failed_and_takes_it_back() {
+    let mut scratch = Scratch::new();
+    scratch.set_env("LOCKSTEP_CLAIM_CORES", "1");
+    scratch.run_example("serf", "serf", &["--set", "agents=6"]).exits(0);
+    for name in ["serf.power", "serf.partition"] {
+        assert!(scratch.stdout(name, "driver").contains("zone c is back"));
+    }
+}
+
+#[test]
 fn go_node_and_tokio_retry_across_partitions() {
     assert!(Command::new(repository("examples/retries/build.sh")).status().unwrap().success());
     let branches = ["ledger-cut-off", "gateway-cut-off", "receipts-cut-off"];

@@ -71,6 +71,7 @@ mod kept_alive;
 mod kept_trunks;
 mod kubernetes;
 mod lanes;
+mod large_clusters;
 mod late_requests;
 mod ledger;
 mod library_loops;

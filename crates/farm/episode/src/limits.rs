@@ -1,7 +1,7 @@
 //! The stated limits. Input past one of them is refused before anything starts.
 
 /// Members of one cluster.
-pub const MAX_MEMBERS: usize = 250;
+pub const MAX_MEMBERS: usize = 2000;
 /// The most `cores`.
 pub const MAX_CORES: u16 = 32;
 /// Faults of one episode, or of one branch.

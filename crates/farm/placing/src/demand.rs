@@ -6,6 +6,8 @@ use crate::Size;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Demand {
     pub cores: f64,
+    /// With more than one, each part counts as using so many cores while it uses any.
+    pub claimed_cores: usize,
     pub memory_bytes: u64,
     pub processes: u64,
     pub members: usize,
@@ -17,12 +19,18 @@ impl Demand {
     /// Each part needs as much of a core as the whole. They take turns, and one that finds its core taken makes all wait.
     pub fn share(self, parts: usize) -> Self {
         Self {
-            cores: self.cores.min(1.0),
+            cores: self.with_claims(self.cores.min(1.0)),
+            claimed_cores: self.claimed_cores,
             memory_bytes: self.memory_bytes / parts as u64,
             processes: self.processes.div_ceil(parts as u64),
             members: self.members.div_ceil(parts),
             branch_bytes: self.branch_bytes / parts as u64,
         }
+    }
+
+    /// What a part counts for that is busy for this share of the time.
+    pub fn with_claims(self, cores: f64) -> f64 {
+        if self.claimed_cores > 1 && cores > 0.0 { self.claimed_cores as f64 } else { cores }
     }
 
     /// What one of so many parts needs of a core, if it has been busy for this share of the time.

@@ -7,6 +7,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 /// What a member is taken to need until its episode has been measured.
 const FIRST_MEMBER_BYTES: u64 = 32 << 20;
+/// From so many on, a cluster is first taken to need what each member did in others of its shape, whatever their size.
+const MANY_MEMBERS: usize = 32;
 /// Caps are mostly generous. Until an episode has run to its end, they count in full up to this, and an eighth beyond.
 const BELIEVED_CAP_BYTES: u64 = 1 << 30;
 /// Booting costs something however idle the cluster will be, so this paces a flood of idle ones.
@@ -19,7 +21,9 @@ const MAX_KINDS: usize = 100_000;
 #[derive(Clone, Copy)]
 pub struct Kind {
     id: u64,
-    /// A cluster keeps at most one core busy while it is on one host, and about one when it is spread.
+    /// Kinds are of one shape if their tables run the same programs, however many members each has.
+    shape: u64,
+    /// Unless it claims more, a cluster keeps at most one core busy while it is on one host, and about one when it is spread.
     pub first_guess: Demand,
     /// The sum of the caps that it sets. The default cap asks for nothing.
     asked_bytes: u64,
@@ -29,11 +33,17 @@ impl Kind {
     pub fn of(episode: &Episode) -> Self {
         let caps = || episode.members.iter().map(|member| member.memory_bytes);
         let members = episode.members.iter().map(|it| (it.memory_bytes, Some(it).filter(|it| !episode.is_late(it))));
-        let bytes = lockstep_api::link::encode(&(Vec::from_iter(members), episode.warp, episode.spread));
+        let bytes = lockstep_api::link::encode(&(Vec::from_iter(members), episode.warp, episode.spread, episode.cores));
         let (members, memory_bytes) = (episode.members.len(), caps().map(|cap| cap.min(FIRST_MEMBER_BYTES)).sum());
+        let tables = episode.members.chunk_by(|one, other| one.table == other.table).map(|table| &table[0]);
+        let programs = Vec::from_iter(tables.map(|it| (&it.table, it.command.first(), &it.image, &it.files)));
+        let [id, shape] = [bytes, lockstep_api::link::encode(&programs)]
+            .map(|bytes| BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes));
+        let (claimed_cores, processes) = (episode.claimed_cores(), 2 * members as u64);
         Self {
-            id: BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes),
-            first_guess: Demand { cores: 1.0, memory_bytes, processes: 2 * members as u64, members, branch_bytes: 0 },
+            id,
+            shape,
+            first_guess: Demand { cores: 1.0, claimed_cores, memory_bytes, processes, members, branch_bytes: 0 },
             asked_bytes: caps().filter(|cap| *cap != DEFAULT_MEMORY_BYTES).sum(),
         }
     }
@@ -82,6 +92,8 @@ impl Size {
 #[derive(Default)]
 pub struct Demands {
     kinds: HashMap<u64, Known>,
+    /// By shape, the most that a member has taken on average.
+    members: HashMap<u64, Demand>,
     revision: u64,
 }
 
@@ -98,6 +110,7 @@ impl Demands {
     fn change(&mut self, kind: Kind, change: impl FnOnce(&mut Known)) {
         if self.kinds.len() >= MAX_KINDS {
             self.kinds.clear();
+            self.members.clear();
         }
         let known = self.kinds.entry(kind.id).or_default();
         let before = known.memory();
@@ -107,8 +120,18 @@ impl Demands {
 
     /// What has been seen so far, with no room to grow.
     pub fn seen(&self, kind: Kind) -> Demand {
-        let seen = self.known(kind).used.unwrap_or(kind.first_guess);
+        let seen = self.known(kind).used.unwrap_or_else(|| self.guess(kind));
         Demand { cores: seen.cores.max(LEAST_STARTING_CORES), ..seen }
+    }
+
+    fn guess(&self, Kind { shape, first_guess, .. }: Kind) -> Demand {
+        let (count, each) = (first_guess.members as u64, self.members.get(&shape));
+        let all = |each: &Demand| Demand {
+            memory_bytes: count * each.memory_bytes,
+            processes: count * each.processes,
+            ..first_guess
+        };
+        each.filter(|_| first_guess.members >= MANY_MEMBERS).map_or(first_guess, all)
     }
 
     /// What a cluster that boots is to find. One that is still booting looks small, so it gets room to grow.
@@ -146,6 +169,8 @@ impl Demands {
             known.cores += (measured.cores - known.cores) * weight;
             *known = Demand { branch_bytes: known.branch_bytes.max(measured.branch_bytes), ..known.at_least(measured) };
         });
+        let each = self.members.entry(kind.shape).or_default();
+        *each = each.at_least(measured.share(kind.first_guess.members.max(1)));
     }
 
     pub fn learn_of_verdict(&mut self, kind: Kind) {
@@ -154,7 +179,7 @@ impl Demands {
 
     /// What its size would be after [`Demands::learn_of_shortage`].
     pub fn size_beyond(&self, kind: Kind, hosts_bytes: u64) -> Size {
-        let mut later = Self { kinds: HashMap::from_iter([(kind.id, self.known(kind))]), revision: 0 };
+        let mut later = Self { kinds: HashMap::from_iter([(kind.id, self.known(kind))]), ..Self::default() };
         later.learn_of_shortage(kind, hosts_bytes);
         later.size(kind, false)
     }
@@ -187,6 +212,23 @@ mod tests {
         assert_eq!([0, 1, 4].map(&mut after), [3, 3, 6]);
         demands.learn_of_verdict(one);
         assert_eq!(demands.of_boot(other, true).memory_bytes, 4 * GIB);
+    }
+
+    #[test]
+    fn a_large_cluster_is_taken_to_need_what_the_members_of_a_small_one_did() {
+        let kind = |program, count| Kind::of(&Episode::new("e", vec![Member::new("node", [program]); count]));
+        let (mut demands, small) = (Demands::default(), kind("kubelet", 8));
+        demands.learn(small, Demand { memory_bytes: GIB, processes: 88, ..small.first_guess });
+        let seen = |kind| Some(demands.seen(kind)).map(|it| (it.memory_bytes / GIB, it.processes));
+        assert_eq!([kind("kubelet", 800), kind("sleep", 800)].map(seen), [Some((100, 8800)), Some((25, 1600))]);
+    }
+
+    #[test]
+    fn claimed_cores_count_in_full_however_idle_their_cluster_has_been() {
+        let kind = Kind::of(&Episode { cores: Some(8), ..Episode::new("e", vec![Member::new("m", ["true"]); 6]) });
+        let mut demands = Demands::default();
+        demands.learn(kind, Demand { cores: 0.1, ..kind.first_guess });
+        assert_eq!([demands.of_boot(kind, false), demands.of_copy(kind)].map(|it| it.share(1).cores), [6.0; 2]);
     }
 
     #[test]

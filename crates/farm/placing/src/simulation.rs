@@ -41,6 +41,7 @@ impl Farm {
         let demand = |_| Demand {
             cores: 0.8 + 0.2 * f64::from(dice.rand_float()),
             memory_bytes: u64::from(dice.rand_range(512 * part_gib..1024 * part_gib)) << 20,
+            claimed_cores: 1,
             processes: 10,
             members: 3,
             branch_bytes: 0,

@@ -5,7 +5,8 @@ use oorandom::Rand32;
 use std::time::{Duration, Instant};
 
 const GIB: u64 = 1 << 30;
-const SMALL: Demand = Demand { cores: 1.0, memory_bytes: GIB, processes: 2, members: 1, branch_bytes: 0 };
+const SMALL: Demand =
+    Demand { cores: 1.0, claimed_cores: 1, memory_bytes: GIB, processes: 2, members: 1, branch_bytes: 0 };
 const LONGEST_SMALL_S: u32 = 20;
 
 struct Part {

@@ -54,7 +54,7 @@ pub const MAILBOX_BYTES: usize = 1 << 20;
 pub const MAX_PACKET_BYTES: usize = 65_535;
 /// The most bytes of output or channel data in one message.
 pub const MAX_CHUNK_BYTES: usize = 32 * 1024;
-/// The longest fault that a guest may ask for. A partition that names all members once takes under 17 KiB.
+/// The longest fault that a guest may ask for. A partition that names all members once takes under 136 KiB.
 pub const MAX_FAULT_BYTES: usize = 256 * 1024;
 /// The most in one message about a shared volume.
 pub const MAX_RELAY_BYTES: usize = MAILBOX_BYTES / 2;

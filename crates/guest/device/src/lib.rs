@@ -6,9 +6,12 @@
 #![no_std]
 
 extern crate alloc;
+#[cfg(test)]
+extern crate std;
 
 mod cpu;
 mod date;
+mod flights;
 pub mod layout;
 mod line;
 #[cfg(feature = "agent")]
@@ -17,6 +20,7 @@ mod message;
 pub mod names;
 mod page;
 mod post;
+mod ranking;
 pub mod sdk;
 pub mod service;
 mod shared;
@@ -32,10 +36,12 @@ pub use line::Line;
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
 pub use page::{ClusterPage, Door, Held, LONGEST_LINE, Watch};
-pub use post::{Letter, Post, Route};
+pub use post::{Letter, MAX_CLASSES, MAX_POSTED_LATENCY_NS, PACKET_OVERHEAD_BYTES, Post, Route};
 pub use sdk::SDK_FOLDER;
 pub use shared::{Device, Mailbox, Phase};
 pub use turn::{BASE_LATENCY_NS, NEVER, QuietAcks, TurnKind, Yield};
 pub use warp_page::{WarpPage, WarpRecord};
-pub use window::{Hearing, MAX_LANES, MAX_SLOTS, Passage, Rest, Starts, Tally, Terms, Window, reach_without_warp};
+pub use window::{
+    Hearing, MAX_LANES, MAX_SLOTS, MAX_ZONES, Rest, Seated, Starts, Tally, Terms, Window, reach_without_warp,
+};
 pub use word::Bell;

@@ -66,6 +66,8 @@ pub enum ToGuest<'a> {
     RecordedOnOtherCpu,
     /// The kernel drops what is left of those.
     MeasureAfresh,
+    /// The kernel drops the packets that it has been given and that arrive at or after this time. They are still on their links.
+    RecallPackets { from_ns: u64 },
     /// What the kernel would find if it searched these files for telltales.
     Telltales(Vec<(FileId, Findings)>),
     /// One of several names of a file in the image, or else in `files`. Both paths are relative to that tree's root.
@@ -145,6 +147,7 @@ impl ToGuest<'_> {
             Self::Recorded(_)
                 | Self::RecordedOnOtherCpu
                 | Self::MeasureAfresh
+                | Self::RecallPackets { .. }
                 | Self::Telltales(_)
                 | Self::HardLink { .. }
                 | Self::StandIn { .. }

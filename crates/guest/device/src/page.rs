@@ -4,7 +4,11 @@ use crate::{
     Bell, Line, MAX_LANES, MAX_SLOTS, Post, Starts, WarpPage, Window,
     word::{Lock, Word},
 };
-use core::sync::atomic::{AtomicU32, Ordering::*};
+use core::{
+    mem::offset_of,
+    ops::Range,
+    sync::atomic::{AtomicU32, Ordering::*},
+};
 
 #[repr(C)]
 pub struct ClusterPage {
@@ -12,14 +16,14 @@ pub struct ClusterPage {
     pub agent: Bell,
     /// Over the window and the post. The agent never takes it, so no guest can make it wait.
     lock: Lock,
-    pub window: Window,
-    pub doors: [Door; MAX_SLOTS],
-    pub post: Post,
     /// Until this time of the host, other work is taken to want the cluster's core.
     crowded_until_host_ns: Word,
     /// From this time of the host on, a tick gives the agent its say.
     agent_due_host_ns: Word,
     lanes: [LaneWakes; MAX_LANES],
+    pub window: Window,
+    pub doors: [Door; MAX_SLOTS],
+    pub post: Post,
 }
 
 /// How often anybody has been woken in a lane. Whoever waits there awake watches it, so each has a cache line.
@@ -48,6 +52,14 @@ impl Drop for Held<'_> {
 }
 
 impl ClusterPage {
+    /// The bytes of it that a cluster of so many members uses, on any of its hosts.
+    pub fn used_bytes(members: usize) -> impl Iterator<Item = Range<usize>> {
+        let (doors, post) = (offset_of!(Self, doors), offset_of!(Self, post));
+        let own =
+            [0..offset_of!(Self, window) + <Window>::used_bytes(members), doors..doors + members * size_of::<Door>()];
+        own.into_iter().chain(Post::used_bytes(members).map(|bytes| post + bytes.start..post + bytes.end))
+    }
+
     #[inline]
     pub fn hold(&self) -> Held<'_> {
         Held(self.window.has_lanes().then_some(&self.lock).inspect(|lock| lock.acquire()))
@@ -57,9 +69,9 @@ impl ClusterPage {
         self.agent_due_host_ns.set(host_ns);
     }
 
-    /// Whether a tick at this time of the host ends the window. Borrowed cores may be wanted back at any.
+    /// Whether a tick at this time of the host ends the window.
     pub fn is_agent_due(&self, host_ns: u64) -> bool {
-        self.window.has_lanes() || host_ns >= self.agent_due_host_ns.get()
+        host_ns >= self.agent_due_host_ns.get()
     }
 
     /// Wakes those whom the member in `slot` has given the turn at `host_ns`, and returns whether it has it itself.
@@ -110,7 +122,7 @@ impl ClusterPage {
     #[inline]
     pub fn wait_in_line(&self, slot: usize, lines: &[Line; LONGEST_LINE], host_ns: u64, lost_ns: u64) {
         if self.may_yield(host_ns, lost_ns)
-            && let ahead @ 1..=LONGEST_LINE = self.window.due_before(slot)
+            && let ahead @ 1..=LONGEST_LINE = self.window.due_before(slot, LONGEST_LINE + 1)
             && lines[ahead - 1].is_worth_joining()
             && !self.doors[slot].yield_for_turn(&lines[ahead - 1], ahead)
         {
@@ -222,7 +234,7 @@ impl Door {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BASE_LATENCY_NS, Hearing, NEVER, Rest, Terms, TurnKind};
+    use crate::{BASE_LATENCY_NS, Hearing, NEVER, Rest, Seated, Terms, TurnKind};
 
     #[test]
     fn a_hand_off_is_timed_from_its_own_start_in_one_lane_and_in_several() {
@@ -231,7 +243,8 @@ mod tests {
             let page = unsafe { alloc::boxed::Box::<ClusterPage>::new_zeroed().assume_init() };
             let rest = |due_ns| Rest { due_ns, busy_until_ns: due_ns, hearing: Hearing::All };
             let terms = Terms { limit_ns: NEVER, lookahead_ns: BASE_LATENCY_NS, ..Terms::default() };
-            page.window.open(TurnKind::Running, terms, 0, [(rest(0), 0), (rest(1_000_000), lane)].into_iter());
+            let member = |slot| Seated { rest: rest(slot as u64 * 1_000_000), lane: slot * lane, zone: 0 };
+            page.window.open(TurnKind::Running, terms, 0, 0..2, member);
             page.give_turn(0, 0);
             let end_turn = |slot, due_ns, host_ns| {
                 page.window.begin_turn(slot, host_ns - 1);

@@ -18,9 +18,10 @@ pub(crate) const SIGNAL_STACK: usize = PROBES + PROBE_PAGES * PAGE;
 pub(crate) const HOME_STACK_TOP: usize = SIGNAL_STACK + 2 * STACK_BYTES;
 /// One more page is private, and can be run.
 pub(crate) const STEP_PAGE: usize = HOME_STACK_TOP;
-pub(crate) const WARP_PAGE: usize = PRIVATE + (192 << 10);
 pub(crate) const DEVICE: usize = PRIVATE + (512 << 10);
-const _: () = assert!(STEP_PAGE < WARP_PAGE && WARP_PAGE + size_of::<lockstep_device::ClusterPage>() <= DEVICE);
+pub(crate) const WARP_PAGE: usize = PRIVATE + (4 << 20);
+const _: () = assert!(STEP_PAGE < DEVICE && DEVICE + size_of::<lockstep_device::Device>() <= WARP_PAGE);
+const _: () = assert!(WARP_PAGE + size_of::<lockstep_device::ClusterPage>() <= HEAP);
 pub(crate) const HEAP: usize = IMAGE + (32 << 20);
 pub(crate) const HEAP_BYTES: usize = 16 << 30;
 

@@ -49,6 +49,11 @@ mod present {
         HAS_LANES.then(|| (RandomState::new().hash_one(slot) % 4) as usize)
     }
 
+    /// With `LOCKSTEP_CLAIM_CORES=N`, every episode runs as if it had `cores = N`.
+    pub fn claimed_cores() -> Option<usize> {
+        env::var("LOCKSTEP_CLAIM_CORES").ok()?.parse().ok()
+    }
+
     /// With `LOCKSTEP_OWN_CORES=NAME`, the agent seats its parts as if it had the machine to itself: its claims go by
     /// that name, every unclaimed core counts as idle, and lanes count as saving time.
     pub fn own_cores() -> Option<&'static str> {
@@ -133,6 +138,10 @@ mod absent {
     use std::{fs::File, io, time::Duration};
 
     pub fn lane(_slot: usize) -> Option<usize> {
+        None
+    }
+
+    pub fn claimed_cores() -> Option<usize> {
         None
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Shared {
     pub cores: Vec<usize>,
     /// Under a quota of CPU time or of cores, a core that is idle is not free.
     pub lends_cores: bool,
+    /// How many cores its clusters may keep busy.
+    pub quota: usize,
     pub awaited: cores::Awaited,
     pub cpu_time: parking_lot::Mutex<lockstep_api::link::CpuTime>,
     pub network: Option<Network>,
@@ -66,6 +68,7 @@ impl Host {
             telltales,
             cpu_time: Default::default(),
             lends_cores: cores.len() > 1 && quota >= cores.len(),
+            quota: quota.min(cores.len()),
             awaited: cores::Awaited::default(),
             cores,
             network: config.network,

@@ -157,9 +157,14 @@ impl Member {
 
     /// Moves a parked member to these CPUs.
     pub fn pin(&self, cpus: &[usize]) -> io::Result<()> {
+        self.pin_since(cpus, Instant::now())
+    }
+
+    /// The same for one that has not run since `parked`. One list of processes then serves for all such members.
+    pub fn pin_since(&self, cpus: &[usize], parked: Instant) -> io::Result<()> {
         let mut set = CpuSet::new();
         cpus.iter().for_each(|cpu| set.set(*cpu));
-        self.processes()?.into_iter().try_for_each(|pid| match sched_setaffinity(Some(pid), &set) {
+        self.listed(parked.elapsed())?.into_iter().try_for_each(|pid| match sched_setaffinity(Some(pid), &set) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(error.into()),
         })

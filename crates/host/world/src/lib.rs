@@ -20,6 +20,7 @@ mod life;
 mod lineage;
 mod lines;
 mod members;
+mod packets;
 mod plan;
 mod possible;
 mod power;
@@ -41,6 +42,7 @@ pub use lines::Writer;
 pub use members::{Member, Power};
 pub use plan::{Home, PeerHost, Plan};
 pub use power::PowerLoss;
+pub use switch::{Lookaheads, Routes};
 pub use trouble::{Lost, Trouble};
 pub use verdict::Ending;
 
@@ -150,10 +152,7 @@ impl World {
     }
 
     pub fn slot_of(&self, member: u16) -> Option<usize> {
-        match self.plan.homes.get(usize::from(member))? {
-            Home::Here { slot } => Some(*slot),
-            Home::On { .. } => None,
-        }
+        self.plan.slot_of(member)
     }
 
     /// What the episode says of one of this part's members.

@@ -5,7 +5,7 @@ use super::{
 };
 use crate::{Activity, Inbox, Trouble};
 use lockstep_api::MemberState;
-use lockstep_device::{BASE_LATENCY_NS, Boot, Date, NEVER, Route, ToGuest, sdk};
+use lockstep_device::{Boot, Date, NEVER, ToGuest, sdk};
 use lockstep_episode::{Action, Computing, DEFAULT_PATH, Warp};
 use lockstep_record::{Assertion, Cause, EventKind, IdleFault, MemberRecord, Notice};
 use serde::{Deserialize, Serialize};
@@ -148,62 +148,10 @@ impl Member {
 }
 
 impl World {
-    /// Takes a packet for one of this part's members. It waits on its link until its last base latency has begun.
-    pub fn receive(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8], now_ns: u64) {
-        if self.switch.deadline_ns() == NEVER && arrival_ns < now_ns.saturating_add(BASE_LATENCY_NS) {
-            if !self.switch.cut(from, to, bytes) {
-                self.deliver(from, to, arrival_ns, bytes);
-            }
-        } else {
-            self.switch.hold(arrival_ns, from, to, bytes);
-            now_ns.checked_sub(1).into_iter().for_each(|past_ns| self.release_packets(past_ns));
-        }
-    }
-
-    /// Tells a member that one of its links has begun to drop packets, since it holds this much.
-    pub fn note_overflow(&mut self, from: u16, to: u16, at_ns: u64, bytes: usize) {
-        let (name, mebibytes) = (&self.plan.episode.members[usize::from(to)].name, bytes >> 20);
-        let text = format!("packets to {name} were dropped, since {mebibytes} MiB were on their way there");
-        self.slot_of(from).into_iter().for_each(|slot| self.members[slot].add_notice(at_ns, &text));
-    }
-
-    fn release_packets(&mut self, now_ns: u64) {
-        while let Some((arrival_ns, packet)) = self.switch.release(now_ns) {
-            self.deliver(packet.from, packet.to, arrival_ns, &packet.bytes);
-        }
-    }
-
-    /// A packet has begun its last base latency. Returns its receiver, if that is here.
-    pub fn note_flight(&mut self, to: u16, arrival_ns: u64) -> Option<&mut Member> {
-        let member = self.slot_of(to).map(|slot| &mut self.members[slot])?;
-        member.last_arrival_ns = member.last_arrival_ns.max(arrival_ns);
-        Some(member)
-    }
-
-    /// What a member may do with a link's packets without the agent.
-    pub fn route(&self, from: u16, to: u16) -> Route {
-        match self.slot_of(to) {
-            _ if self.switch.cuts_all(from, to) => Route::Nowhere,
-            Some(slot) if from != to && self.switch.is_plain(from, to) => Route::Post(slot),
-            _ => Route::Agent,
-        }
-    }
-
-    fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8]) {
-        let senders = self.plan.episode.members.len() - 1;
-        let Some(member) = self.note_flight(to, arrival_ns) else { return };
-        match member.power {
-            Power::Off => {}
-            Power::Waiting { start_ns } if arrival_ns < start_ns => {}
-            _ if member.frozen => member.inbox.withhold(arrival_ns, from, bytes, senders),
-            _ => member.inbox.push(arrival_ns, &ToGuest::Packet { from, bytes }),
-        }
-    }
-
     /// Serves the agent's own timers, up to and including `now_ns`.
     pub fn serve_timers(&mut self, now_ns: u64) {
         (0..self.members.len()).for_each(|slot| self.boot_if_due(slot, now_ns));
-        self.release_packets(now_ns);
+        self.release_packets(now_ns.saturating_add(1));
     }
 
     /// A member's command has ended by itself. Returns what the whole cluster must stop to hear of, if anything.

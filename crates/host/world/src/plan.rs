@@ -42,14 +42,22 @@ impl Plan {
         epoch_ns: u64,
         steered: bool,
     ) -> Self {
-        let home = |(index, on): (usize, &u16)| match *on == part {
-            true => Home::Here { slot: placement[..index].iter().filter(|on| **on == part).count() },
-            false => Home::On { part: usize::from(*on) },
+        let mut slots = 0..;
+        let home = |on: &u16| match (*on == part).then(|| slots.next()).flatten() {
+            Some(slot) => Home::Here { slot },
+            None => Home::On { part: usize::from(*on) },
         };
-        let homes = placement.iter().enumerate().map(home).collect();
+        let homes = placement.iter().map(home).collect();
         let cpus = vec![Cpu::of_this_host(); placement.len()];
         let (names, episode_bytes) = (episode.member_names(), footprint::episode_bytes(&episode));
         Self { names, episode, episode_bytes, hosts, part, homes, epoch_ns, steered, own_seed: None, cpus }
+    }
+
+    pub fn slot_of(&self, member: u16) -> Option<usize> {
+        match self.homes.get(usize::from(member))? {
+            Home::Here { slot } => Some(*slot),
+            Home::On { .. } => None,
+        }
     }
 
     /// Each member's part.

@@ -47,7 +47,7 @@ impl World {
         let checks = [
             ("clock", now_ns <= plan.episode.limit_ns && plan.epoch_ns <= MAX_DATE_NS),
             ("members", (0..members.len()).all(|slot| self.is_possible_member(slot, now_ns))),
-            ("links", switch.is_possible(count, plan.episode.latency_ns)),
+            ("links", switch.is_possible(&plan.episode)),
             ("requests", control.is_possible(count)),
             ("events", events.len() <= MAX_EVENTS && events.iter().all(|event| is_member(event.member))),
             ("faults", are_valid(faults, count) && in_force.is_possible(count) && ledger.is_possible(count)),

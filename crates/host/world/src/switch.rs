@@ -1,7 +1,14 @@
 //! The conditions between members, and the packets that their delays hold. It does no I/O and reads no clock.
 
+mod backlog;
+mod routes;
 mod stopping;
+mod zones;
 
+pub use routes::Routes;
+pub use zones::Lookaheads;
+
+use backlog::Backlog;
 use lockstep_device::{BASE_LATENCY_NS, NEVER, layout::MAX_PACKET_BYTES};
 use lockstep_episode::{Action, Episode, Partition};
 use lockstep_netstack::Frames;
@@ -11,18 +18,15 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 use std::{
     borrow::Cow,
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, BinaryHeap},
+    collections::{BTreeMap, BTreeSet},
 };
-
 use stopping::{Cut, Drops};
+use zones::Zones;
 
 /// What one member can have on delayed links is shared out evenly among them, within these bounds for each.
 /// Later packets are dropped, as by a full queue.
 const DELAYED_BYTES_PER_MEMBER: usize = 1 << 30;
 const DELAYED_BYTES_PER_LINK: [usize; 2] = [4 << 20, 64 << 20];
-/// What a held packet costs beside its bytes, so that empty ones are bounded too.
-const OVERHEAD_BYTES: usize = 128;
 
 /// What a guest does takes effect within this time, however slow the links are.
 const MAX_REACH_NS: u64 = 10_000_000;
@@ -46,8 +50,9 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// Every packet arrives once, whole, and after the latency.
     fn are_plain(&self) -> bool {
-        *self == Self { latency_ns: BASE_LATENCY_NS, ..Self::default() }
+        *self == Self { latency_ns: self.latency_ns, ..Self::default() }
     }
 }
 
@@ -117,37 +122,16 @@ pub struct Delayed {
     pub from: u16,
     pub to: u16,
     pub bytes: Vec<u8>,
-}
-
-/// What is on its way on one link. It goes by the sender's own times, so it is the same on any placement.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Backlog {
-    /// Each packet's arrival and size.
-    packets: BinaryHeap<Reverse<(u64, usize)>>,
-    bytes: usize,
-    has_dropped: bool,
-}
-
-impl Backlog {
-    fn admits(&mut self, sent_ns: u64, arrival_ns: u64, bytes: usize, most_bytes: usize) -> bool {
-        while let Some(&Reverse((_, gone))) = self.packets.peek().filter(|Reverse((at_ns, _))| *at_ns <= sent_ns) {
-            self.packets.pop();
-            self.bytes -= gone;
-        }
-        let has_room = self.bytes < most_bytes;
-        if has_room {
-            self.bytes += bytes + OVERHEAD_BYTES;
-            self.packets.push(Reverse((arrival_ns, bytes + OVERHEAD_BYTES)));
-        }
-        has_room
-    }
+    /// Its receiver's kernel has a copy already. None has at a stop.
+    pub is_given: bool,
 }
 
 /// One host's view of the network. The sender's host decides each packet's fate, and the receiver's keeps it until its time.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Switch {
-    /// Of the links that no fault has changed.
+    /// Of the links that no fault has changed, unless their zones have one.
     latency_ns: u64,
+    zones: Zones,
     links: BTreeMap<(u16, u16), Link>,
     members: usize,
     partitions: Vec<Cut>,
@@ -160,7 +144,10 @@ pub struct Switch {
     /// By arrival, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
-    backlogs: BTreeMap<(u16, u16), Backlog>,
+    /// By sender.
+    backlogs: BTreeMap<u16, Backlog>,
+    /// Until then some slow link may be over half full, or hold a packet that was sent under other conditions.
+    unsettled_until_ns: u64,
     /// The link of the latest packet has dropped its first for want of room.
     has_overflowed: bool,
     seed: [u8; 32],
@@ -178,6 +165,7 @@ impl Switch {
     pub fn new(members: usize, latency_ns: u64, seed: [u8; 32]) -> Self {
         Self {
             latency_ns: latency_ns.max(BASE_LATENCY_NS),
+            zones: Zones::default(),
             links: BTreeMap::new(),
             members,
             partitions: Vec::new(),
@@ -187,23 +175,19 @@ impl Switch {
             delayed: BTreeMap::new(),
             delayed_count: 0,
             backlogs: BTreeMap::new(),
+            unsettled_until_ns: 0,
             has_overflowed: false,
             seed,
             changes: 0,
         }
     }
 
-    pub fn with_zones(mut self, episode: &Episode) -> Self {
-        let members = 0..if episode.zones.is_empty() { 0 } else { self.members as u16 };
-        for (from, to) in members.clone().flat_map(|from| members.clone().map(move |to| (from, to))) {
-            if let Some(latency_ns) = episode.zones_latency_ns(from, to).filter(|_| from != to) {
-                self.set_link(from, to, Conditions { latency_ns, ..Conditions::default() });
-            }
-        }
-        self
+    pub fn with_zones(self, episode: &Episode) -> Self {
+        Self { zones: Zones::of(episode), ..self }
     }
 
-    pub fn is_possible(&self, members: usize, latency_ns: u64) -> bool {
+    pub fn is_possible(&self, episode: &Episode) -> bool {
+        let (members, latency_ns) = (episode.members.len(), episode.latency_ns);
         let is_possible_link = |(&(from, to), link): (&(u16, u16), &Link)| {
             let Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second, mtu, black_hole } =
                 link.conditions;
@@ -220,22 +204,20 @@ impl Switch {
             };
             Action::Link(fault).validate(members).is_ok() && latency_ns >= BASE_LATENCY_NS
         };
-        let adds_up = |backlog: &Backlog| {
-            let bytes = backlog.packets.iter().map(|Reverse((_, bytes))| *bytes).fold(0, usize::saturating_add);
-            bytes == backlog.bytes && bytes <= DELAYED_BYTES_PER_MEMBER
-        };
         let is_possible_packet = |((arrival_ns, _), packet): (&(u64, u64), &Delayed)| {
             usize::from(packet.from.max(packet.to)) < members
                 && packet.bytes.len() <= MAX_PACKET_BYTES
+                && !packet.is_given
                 && are_countable([arrival_ns])
         };
         (self.members, self.latency_ns) == (members, latency_ns.max(BASE_LATENCY_NS))
             && are_countable(&[self.delayed_count, self.changes])
+            && self.zones == Zones::of(episode)
             && self.links.iter().all(is_possible_link)
             && self.partitions.iter().all(|cut| cut.sides.len() == members)
             && self.drops.are_possible(members)
             && self.delayed.iter().all(is_possible_packet)
-            && self.backlogs.values().all(adds_up)
+            && self.backlogs.values().all(|backlog| backlog.adds_up(DELAYED_BYTES_PER_MEMBER))
     }
 
     /// From here on it loses other packets than it would have.
@@ -252,6 +234,8 @@ impl Switch {
         let free_ns = as_fast.map_or(0, |old| old.free_ns);
         let dice = old.map_or_else(|| dice(&self.seed, (from, to)), |link| link.dice);
         self.links.insert((from, to), Link { conditions, dice, free_ns });
+        let last_arrival_ns = self.delayed.last_key_value().map_or(0, |((arrival_ns, _), _)| *arrival_ns);
+        self.unsettled_until_ns = self.unsettled_until_ns.max(last_arrival_ns);
         self.changes += 1;
     }
 
@@ -274,21 +258,27 @@ impl Switch {
         self.latency_ns.min(MAX_REACH_NS)
     }
 
-    /// What a member does reaches no other for this long.
-    pub fn lookahead_ns(&self) -> u64 {
-        self.links.values().map(|link| link.conditions.latency_ns).fold(self.reach_ns(), u64::min)
-    }
-
     /// How often a fault has changed the links.
     pub fn changes(&self) -> u64 {
         self.changes
     }
 
-    /// Whether every packet of a link arrives once, after the base latency.
-    pub fn is_plain(&self, from: u16, to: u16) -> bool {
-        let link = self.links.get(&(from, to));
-        link.map_or(self.latency_ns == BASE_LATENCY_NS, |link| link.conditions.are_plain())
-            && self.cuts(from, to).next().is_none()
+    /// The latency of a link that no fault has changed.
+    fn usual_latency_ns(&self, from: u16, to: u16) -> u64 {
+        self.zones.latency_ns(from, to).unwrap_or(self.latency_ns)
+    }
+
+    /// A link's latency, if that is all that it does to a packet.
+    fn fixed_latency_ns(&self, from: u16, to: u16) -> Option<u64> {
+        match self.links.get(&(from, to)) {
+            Some(Link { conditions, .. }) => conditions.are_plain().then_some(conditions.latency_ns),
+            None => Some(self.usual_latency_ns(from, to)),
+        }
+    }
+
+    /// How much members may post on slow links, all together, from this time on. Each link has room for all of that.
+    pub fn slow_room_bytes(&self, from_ns: u64) -> usize {
+        if from_ns < self.unsettled_until_ns { 0 } else { self.delayed_bytes_per_link() / 2 }
     }
 
     /// What arrives of a packet, and when: as a rule all of it, once.
@@ -301,20 +291,22 @@ impl Switch {
     ) -> impl Iterator<Item = Arrival<'a>> + use<'a> {
         let (mut whole, mut pieces) = (None, Vec::new());
         if self.admits(from, to, sent_ns, packet) {
-            match self.links.get_mut(&(from, to)) {
+            match (self.fixed_latency_ns(from, to), self.links.get_mut(&(from, to))) {
+                (None, Some(link)) => pieces = link.arrivals(sent_ns, packet),
                 // Only some of its packets come this way, by where turns end. So none may move its dice.
-                Some(link) if link.conditions.are_plain() => whole = Some((sent_ns + BASE_LATENCY_NS, packet.into())),
-                Some(link) => pieces = link.arrivals(sent_ns, packet),
-                None => whole = Some((sent_ns + self.latency_ns, packet.into())),
+                (latency_ns, _) => whole = latency_ns.map(|latency_ns| (sent_ns + latency_ns, packet.into())),
             }
         }
         let most_bytes = self.delayed_bytes_per_link();
-        let mut is_admitted = |(arrival_ns, bytes): &Arrival| {
-            *arrival_ns <= sent_ns + BASE_LATENCY_NS || {
-                let backlog = self.backlogs.entry((from, to)).or_default();
-                let admits = backlog.admits(sent_ns, *arrival_ns, bytes.len(), most_bytes);
-                self.has_overflowed |= !admits && !std::mem::replace(&mut backlog.has_dropped, true);
-                admits
+        let mut is_admitted = |&(arrival_ns, ref bytes): &Arrival| {
+            arrival_ns <= sent_ns + BASE_LATENCY_NS || {
+                let backlog = self.backlogs.entry(from).or_default();
+                let held_bytes = backlog.admit(to, sent_ns, arrival_ns, bytes.len(), most_bytes);
+                self.has_overflowed |= held_bytes.is_none() && backlog.has_dropped.insert(to);
+                if held_bytes.is_some_and(|held_bytes| held_bytes > most_bytes / 2) {
+                    self.unsettled_until_ns = self.unsettled_until_ns.max(arrival_ns);
+                }
+                held_bytes.is_some()
             }
         };
         pieces.retain(&mut is_admitted);
@@ -331,9 +323,18 @@ impl Switch {
         std::mem::take(&mut self.has_overflowed).then(|| self.delayed_bytes_per_link())
     }
 
-    pub fn hold(&mut self, arrival_ns: u64, from: u16, to: u16, bytes: &[u8]) {
+    pub fn hold(&mut self, arrival_ns: u64, from: u16, to: u16, bytes: &[u8], is_given: bool) {
         self.delayed_count += 1;
-        self.delayed.insert((arrival_ns, self.delayed_count), Delayed { from, to, bytes: bytes.to_vec() });
+        self.delayed.insert((arrival_ns, self.delayed_count), Delayed { from, to, bytes: bytes.to_vec(), is_given });
+    }
+
+    /// The held packets in order, each with its arrival and whether a partition would drop it as things are.
+    pub fn held(&mut self) -> impl Iterator<Item = (u64, &mut Delayed, bool)> {
+        self.delayed.iter_mut().map(|(&(arrival_ns, _), packet)| {
+            let is_cut =
+                self.partitions.iter().any(|cut| cut.parts(packet.from, packet.to) && cut.stops(&packet.bytes));
+            (arrival_ns, packet, is_cut)
+        })
     }
 
     /// When the next held packet begins its last base latency, for which it is in flight.
@@ -475,7 +476,7 @@ mod tests {
         #[test]
         fn packets_leave_in_order_and_never_early(dues in proptest::collection::vec(0..20u64, 0..200)) {
             let mut switch = switch();
-            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(BASE + due_ns, 0, 1, &[nth as u8]));
+            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(BASE + due_ns, 0, 1, &[nth as u8], false));
             let mut released = Vec::new();
             while switch.deadline_ns() != NEVER {
                 let now_ns = switch.deadline_ns();

@@ -56,7 +56,9 @@ impl<'a> Suitable<'a> {
     /// If not, every one of these hosts that is allowed will serve.
     fn is_doubtful(&self, hosts: &index::Bounds) -> bool {
         let ((size, spread), part) = (self.shape, self.part);
-        let may_not_hold = hosts.least_usable_bytes < part.memory_bytes || hosts.least_descriptors < part.descriptors();
+        let may_not_hold = hosts.least_usable_bytes < part.memory_bytes
+            || hosts.least_descriptors < part.descriptors()
+            || part.claimed_cores > 1;
         hosts.has_lasting
             || hosts.least_left_bytes < size.starved_bytes
             || self.must_be_larger && hosts.least_usable_bytes <= size.outgrown_bytes / spread as u64

@@ -38,7 +38,9 @@ impl Offer {
     }
 
     pub(super) fn could_hold(&self, part: Demand) -> bool {
-        part.memory_bytes <= self.usable_bytes() && part.descriptors() <= self.descriptors
+        part.memory_bytes <= self.usable_bytes()
+            && part.descriptors() <= self.descriptors
+            && part.claimed_cores <= self.cores.max(1)
     }
 }
 
@@ -175,7 +177,8 @@ impl Host {
         {
             Some(Resource::Processes)
         } else {
-            (works && used.cores + part.cores > offer.cores as f64 + SPARE_CORES).then_some(Resource::Cores)
+            (works && used.cores + part.cores.min(offer.cores.max(1) as f64) > offer.cores as f64 + SPARE_CORES)
+                .then_some(Resource::Cores)
         }
     }
 

@@ -234,7 +234,9 @@ impl Room {
     pub fn take_on(&mut self, hosts: &[usize], demand: Demand, urgency: Urgency) -> bool {
         let part = demand.share(hosts.len());
         // It does not wait for the cores of callers' clusters, which may never end.
-        let has_core = |host: &Host| host.has_free_core() || host.lasting_lack(part) == Some(Resource::Cores);
+        let has_core = |host: &Host| {
+            host.has_free_core() && part.claimed_cores <= 1 || host.lasting_lack(part) == Some(Resource::Cores)
+        };
         let is_spare = |host: usize| has_core(self.host(host)) && (!self.is_kept(host) || self.is_crowded(host));
         let may = |host: usize| {
             urgency == Urgency::Always

@@ -4,7 +4,8 @@ use crate::{Refusal, Resource};
 mod exhaustive;
 
 const GIB: u64 = 1 << 30;
-const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB, processes: 10, members: 1, branch_bytes: 0 };
+const BUSY: Demand =
+    Demand { cores: 1.0, claimed_cores: 1, memory_bytes: GIB, processes: 10, members: 1, branch_bytes: 0 };
 const ANY: Size =
     Size { seen_bytes: u64::MAX, wanted_bytes: 0, outgrown_bytes: 0, feared_bytes: 0, starved_bytes: 0, shuffle: 0 };
 

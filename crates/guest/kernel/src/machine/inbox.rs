@@ -245,6 +245,7 @@ fn obey(message: ToGuest) {
             }
         }
         ToGuest::Packet { .. } => unreachable!("packets have a queue of their own"),
+        ToGuest::RecallPackets { from_ns } => INBOX.packets.borrow_mut().retain(|entry| entry.at_ns < from_ns),
         ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),
         ToGuest::Branched { entropy, name } => {
             entropy::seed(entropy);

@@ -51,7 +51,7 @@ pub(super) fn send_in_flight(message: &FromGuest) {
 /// No warp may pass what has just begun, and the agent must hear of it before one lookahead has passed.
 pub(super) fn note_in_flight() {
     let _held = cluster_page().hold();
-    cluster_page().window.note_sent(clock::now());
+    cluster_page().window.note_sent(slot(), clock::now());
     keep_to_horizon();
 }
 
@@ -91,21 +91,28 @@ fn end_turn_now() {
 /// Sends an IP packet to the member with this index.
 pub fn send_packet(to: u16, bytes: &[u8]) {
     let (ClusterPage { window, post, .. }, sent_ns) = (cluster_page(), clock::now());
-    let (arrival_ns, mut letter) = (sent_ns + BASE_LATENCY_NS, None);
+    let (from, mut letter) = (super::boot().index, None);
     let held = cluster_page().hold();
-    window.note_takeoff(sent_ns, arrival_ns);
-    match post.route(slot(), to) {
-        Route::Post(to_slot) if window.hears(to_slot) => {
-            letter = post.send(super::boot().index, to_slot, arrival_ns, bytes);
-            match letter {
-                Some(_) => {
-                    window.note_posted(slot(), to_slot, arrival_ns, lockstep_netstack::is_quiet(bytes, arrival_ns))
-                }
-                None => window.note_sent(sent_ns),
+    match post.route(from, to) {
+        (Route::Post { latency_ns }, to_slot) => {
+            let arrival_ns = sent_ns + latency_ns;
+            let is_noted = window.note_way(sent_ns, arrival_ns);
+            if is_noted && window.hears(to_slot) {
+                letter = post.send(from, to_slot, sent_ns..arrival_ns, bytes);
+            }
+            if letter.is_some() {
+                window.note_posted(slot(), to_slot, arrival_ns, lockstep_netstack::is_quiet(bytes, arrival_ns));
+            } else if !is_noted || window.hears(to_slot) {
+                post.close();
+                window.note_sent(slot(), sent_ns);
             }
         }
-        Route::Post(_) | Route::Nowhere => {}
-        Route::Agent => window.note_sent(sent_ns),
+        (route, _) => {
+            window.note_way(sent_ns, sent_ns + BASE_LATENCY_NS);
+            if route == Route::Agent {
+                window.note_sent(slot(), sent_ns);
+            }
+        }
     }
     drop(held);
     keep_to_horizon();

@@ -10,7 +10,7 @@ use crate::{
     sched::{self, Demand, LONG_CHARGE_NS, NEVER, clock, timer},
 };
 use lockstep_device::{
-    BASE_LATENCY_NS, Hearing, Held, Passage, QuietAcks, Rest, TurnKind, WarpRecord, Yield, reach_without_warp,
+    BASE_LATENCY_NS, Hearing, Held, QuietAcks, Rest, TurnKind, WarpRecord, Yield, reach_without_warp,
 };
 use lockstep_platform::{
     Space, counter, meter,
@@ -255,6 +255,7 @@ impl<'a> Turn<'a> {
             None => (due_ns > reach_without_warp(clock::now(), 0, BASE_LATENCY_NS)).then(meter::lap),
         };
         let log = |nth, record| {
+            self.status.warps += 1;
             let pause_ns = self
                 .woke_host_ns
                 .flatten()
@@ -263,11 +264,10 @@ impl<'a> Turn<'a> {
             page.warps.write(nth, WarpRecord { pause_ns, ..record });
         };
         let held = page.hold();
-        let Some(passage) = page.window.pass_to(slot(), due_ns, log) else {
+        if !page.window.pass_to(slot(), due_ns, log) {
             return Some((due_ns, 0));
-        };
+        }
         start_others(held);
-        self.status.warps += u64::from(passage == Passage::Warped);
         self.woke_host_ns = None;
         match core::mem::take(&mut self.status.quiet_acks) {
             QuietAcks::CAN_WAIT => inbox::receive_waiting_acks(due_ns),

@@ -20,6 +20,10 @@ use std::{
 const LEAST_SAMPLE: Duration = Duration::from_millis(150);
 /// The first sample is mostly the boot, so a part is reported often until it has had this many.
 const EARLY_SAMPLES: u32 = 3;
+/// What a member takes that only sleeps.
+const LEAST_MEMBER_DESCRIPTORS: u64 = 4;
+const LEAST_MEMBER_PROCESSES: u64 = 2;
+const MOST_MEMBERS_PER_MEBIBYTE: u64 = 2;
 
 /// Turns a part's idle time into a share of a core.
 #[derive(Default)]
@@ -123,6 +127,21 @@ fn process_limits(own_processes: u64) -> Vec<(u64, u64)> {
 fn available_processes(of_parts: u64, of_trunks: u64) -> u64 {
     let left = |(most, used): (u64, u64)| (most - most / 8).saturating_sub(used.saturating_sub(of_trunks));
     process_limits(of_parts + of_trunks).into_iter().map(left).min().unwrap_or(u64::MAX)
+}
+
+/// Says why this host could never run so many members, even with nothing else to do and whatever their programs are.
+pub(super) fn check_size(members: u64) -> Result<(), String> {
+    let most_processes =
+        process_limits(0).into_iter().map(|(most, _)| most).fold(lockstep_sandbox::MAX_GROUP_PROCESSES, u64::min);
+    let limits = [
+        ("open files", members * LEAST_MEMBER_DESCRIPTORS, getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)),
+        ("processes", members * LEAST_MEMBER_PROCESSES, most_processes),
+        ("MiB of memory", members / MOST_MEMBERS_PER_MEBIBYTE, crate::memory::memory_bytes() >> 20),
+    ];
+    let lack = limits.into_iter().find(|(_, least, most)| least > most);
+    lack.map_or(Ok(()), |(what, least, most)| {
+        Err(format!("{members} members need at least {least} {what}, and the host allows {most}"))
+    })
 }
 
 /// Half of what is not offered to clusters.

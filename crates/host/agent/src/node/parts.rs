@@ -159,6 +159,9 @@ impl State {
     }
 }
 
+/// Any host that runs an agent has room for fewer, and reading its limits would slow short episodes.
+const FEWEST_CHECKED_MEMBERS: usize = 32;
+
 impl Node {
     /// The part counts as held at once, so that whatever the controller says next finds it.
     pub(super) fn prepare<S: Future<Output = Result<LaunchSpec>>>(
@@ -189,6 +192,10 @@ impl Node {
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
             let on_this_host = |error: Error| error.kind.because(format!("on host {}, {error}", node.agent.name));
+            if here.len() >= FEWEST_CHECKED_MEMBERS {
+                super::load::check_size(here.len() as u64)
+                    .map_err(|why| on_this_host(ErrorKind::BadInput.because(why)))?;
+            }
             let submitted = episode.members.clone();
             crate::hooks::miscompute(&mut episode.members);
             let replay = node.fetch_recording(&mut episode, &here, until_ns).await.map_err(on_this_host)?;
@@ -196,7 +203,11 @@ impl Node {
             node.free_descriptors(1, here.len()).await;
             let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
             let parts = agents.len();
-            let takes_turns = !steered && parts == 1 && keeping != Keeping::Failures && episode.warp != Warp::Off;
+            let takes_turns = !steered
+                && parts == 1
+                && keeping != Keeping::Failures
+                && episode.warp != Warp::Off
+                && episode.claimed_cores() == 1;
             let turn = takes_turns.then(|| Turn::new(episode.limit_ns));
             let (cluster, hosts, folder) =
                 (id.to_string(), agents.into_iter().map(peer).collect(), stay.folder.clone());

@@ -78,7 +78,7 @@ impl PartRunner {
             match event {
                 Event::Warp(_) => {}
                 Event::Packet(Packet { from, to, arrival_ns, bytes, .. }) => {
-                    books.world.receive(from, to, arrival_ns, &bytes, books.barrier.now_ns());
+                    books.world.receive(from, to, arrival_ns, &bytes, books.barrier.now_ns(), false);
                 }
                 Event::Stopped(stop) => {
                     books.log.commit()?;

@@ -62,6 +62,10 @@ impl PartRunner {
         let mut runner = Self::without_guests(host, peering, &mailbox, past, base, folder)?;
         replay.into_iter().for_each(|replay| runner.books.recorder.follow(&mut runner.books.world, replay, 0));
         let Self { host, books, turns, .. } = &mut runner;
+        let (asked, has) = (books.world.plan.episode.claimed_cores(), turns.seating.own_cores);
+        if let Some(first) = books.world.members.first_mut().filter(|_| has < asked && !books.recorder.is_following()) {
+            first.add_notice(0, &format!("the episode asks for {asked} cores, and its host has only {has}"));
+        }
         let group = host.0.sandbox.sandbox_group()?;
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
         let launch = |slot| turns.launch(host, &group, books, slot);

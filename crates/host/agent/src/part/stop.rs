@@ -22,6 +22,7 @@ impl Stop<'_> {
         let members = self.books.world.plan.names.len();
         let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
         self.books.world.submit(asked.ok_or_else(|| Ending::failure(Cause::Broken, "a peer sent a garbled request"))?);
+        self.books.world.recall_packets(at_ns);
         self.books.recorder.follow_to(&mut self.books.world, at_ns)?;
         while let Some(fault) = self.books.world.due_fault(at_ns) {
             self.apply(&Fault { at_ns, ..fault }, FaultSource::Episode)?;

@@ -89,6 +89,11 @@ pub struct WarpLog {
     full_since: Option<Instant>,
 }
 
+/// A store to a hole in a mapped file would raise SIGBUS on a full disk.
+fn reserve(file: &File, bytes: std::ops::Range<usize>) -> io::Result<()> {
+    Ok(fallocate(file, FallocateFlags::empty(), bytes.start as u64, bytes.len() as u64)?)
+}
+
 impl WarpLog {
     /// Starts a log in a new folder.
     pub fn create(folder: &Path, start: Position, flush_before_resume: bool) -> io::Result<Self> {
@@ -97,14 +102,11 @@ impl WarpLog {
 
     fn create_within(folder: &Path, start: Position, flush_before_resume: bool, limits: Limits) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let create_page = |name, bytes: usize| -> io::Result<File> {
+        let create_page = |name| -> io::Result<File> {
             let file = File::options().read(true).write(true).create_new(true).open(folder.join(name))?;
-            // A store to a hole in a mapped file would raise SIGBUS on a full disk.
-            fallocate(&file, FallocateFlags::empty(), 0, bytes as u64)?;
-            Ok(file)
+            reserve(&file, 0..size_of::<WarpPage>()).map(|()| file)
         };
-        let tail = Mapped::new(create_page(TAIL_FILE, size_of::<WarpPage>())?)?;
-        let loans = create_page(LOANS_FILE, size_of::<ClusterPage>())?;
+        let (tail, loans) = (Mapped::new(create_page(TAIL_FILE)?)?, create_page(LOANS_FILE)?);
         let mut segments = Segments::create(folder, start, limits)?;
         let (full_since, segments) = ((!segments.reserve()).then(Instant::now), Mutex::new(segments));
         Ok(Self {
@@ -127,6 +129,12 @@ impl WarpLog {
             self.full_since = (!segments.reserve()).then(Instant::now);
         }
         if segments.end().seq == self.seq { Ok(()) } else { Err(io::Error::other("the warp log has a gap")) }
+    }
+
+    /// Makes its page ready for a cluster of so many members.
+    pub fn reserve_page(&self, members: usize) -> io::Result<()> {
+        self.loans.set_len(size_of::<ClusterPage>() as u64)?;
+        ClusterPage::used_bytes(members).try_for_each(|bytes| reserve(&self.loans, bytes))
     }
 
     /// The [`ClusterPage`] to share with the cluster's guests.

@@ -19,7 +19,7 @@ impl Protocol {
     pub(super) fn note_packet(&self, standing: &mut Standing, packet: &Packet) {
         let is_heeded =
             !packet.is_quiet || standing.granted_ns.is_some() || standing.local.awaiting.may_hold(packet.to);
-        if is_heeded || packet.arrival_ns > self.at.now_ns.saturating_add(self.tuning.base_ns) {
+        if is_heeded || packet.arrival_ns >= self.at.now_ns.saturating_add(self.tuning.base_ns) {
             standing.arrival_ns = standing.arrival_ns.min(packet.arrival_ns);
         } else {
             (standing.has_quiet, standing.lands_ns) = (true, standing.lands_ns.max(packet.arrival_ns));

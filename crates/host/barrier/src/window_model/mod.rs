@@ -129,6 +129,52 @@ fn slow_links_with_little_and_much_lookahead() {
     }
 }
 
+/// Links so slow that a warp fits before each packet's flight, and between two flights.
+fn slow_post(lanes: [usize; MEMBERS]) -> Scenario {
+    Scenario { timers_ns: [4, 5, 14], latency_ns: 12, posted_ns: 12, lookahead_ns: 12, ..race(lanes) }
+}
+
+/// The first two members are close to each other, and far from the third.
+fn zones(lanes: [usize; MEMBERS]) -> Scenario {
+    Scenario { zones: [1, 1, 0], lookahead_ns: BASE_NS, far_lookahead_ns: 12, timers_ns: [4, 5, 8], ..slow_post(lanes) }
+}
+
+#[test]
+fn the_post_on_slow_links() {
+    explore(Scenario { waits: 0, ..slow_post([0; 3]) }).unwrap();
+    explore(Scenario { packets: 1, ..slow_post([0, 1, 2]) }).unwrap();
+    explore(Scenario { packets: 1, homes: [0, 0, 1], ..slow_post([0; 3]) }).unwrap();
+}
+
+#[test]
+fn a_stop_takes_back_the_packets_that_kernels_have_early() {
+    for (stop_ns, stop_cuts) in [(13, true), (14, false), (15, true)] {
+        explore(Scenario { stop_ns: Some(stop_ns), stop_cuts, packets: 1, ..slow_post([0, 1, 0]) }).unwrap();
+    }
+}
+
+#[test]
+fn zones_with_lookaheads_of_their_own() {
+    explore(Scenario { waits: 0, ..zones([0; 3]) }).unwrap();
+    explore(Scenario { packets: 1, ..zones([0, 1, 2]) }).unwrap();
+}
+
+#[test]
+fn long_random_runs_on_slow_links() {
+    for (homes, lanes) in [([0; 3], [0; 3]), ([0; 3], [0, 1, 2]), ([0, 1, 0], [0, 0, 1])] {
+        for (short, stop_cuts) in [(slow_post(lanes), true), (zones(lanes), false)] {
+            let scenario = Scenario { homes, stop_ns: Some(45), stop_cuts, packets: 30, waits: 30, ticks: 2, ..short };
+            judge(builder(scenario).target_state_count(100_000).spawn_simulation(1, UniformChooser)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn with_too_much_lookahead_between_zones_a_letter_is_late() {
+    let failure = explore(Scenario { latency_ns: 4, waits: 0, timers_ns: [4, 5, 9], ..zones([0, 1, 2]) }).unwrap_err();
+    assert!(failure.starts_with(LATE_PACKET), "{failure}");
+}
+
 #[test]
 fn long_random_runs() {
     for (homes, lanes) in

@@ -25,14 +25,14 @@ impl Cut {
         cut
     }
 
-    fn parts(&self, from: u16, to: u16) -> bool {
+    pub fn parts(&self, from: u16, to: u16) -> bool {
         let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
         from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
             && !from.iter().any(|side| to.contains(side))
     }
 
     /// One that refuses is a firewall, so it lets neighbours find each other.
-    fn stops(&self, packet: &[u8]) -> bool {
+    pub fn stops(&self, packet: &[u8]) -> bool {
         let Traffic { port, protocol, is_refused } = self.traffic;
         let carried = || match in_transit::carried(packet)? {
             Carried::Tcp => Some(Protocol::Tcp),
@@ -100,7 +100,9 @@ impl Switch {
             return true;
         };
         // No sooner than the receiver could have answered, which is all that the sender's window allows for.
-        let latency_ns = |ends| self.links.get(&ends).map_or(self.latency_ns, |link| link.conditions.latency_ns);
+        let latency_ns = |ends @ (from, to)| {
+            self.links.get(&ends).map_or(self.usual_latency_ns(from, to), |link| link.conditions.latency_ns)
+        };
         self.answer = answer.flatten().map(|bytes| (sent_ns + latency_ns((from, to)) + latency_ns((to, from)), bytes));
         false
     }

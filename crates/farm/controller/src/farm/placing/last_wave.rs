@@ -20,6 +20,14 @@ impl Farm {
         }
         let own = self.clusters.of(batch).filter(|(id, _)| self.replica(*id).is_none());
         let own = Vec::from_iter(own.map(|(_, cluster)| cluster).filter(|cluster| cluster.episode.warp != Warp::Off));
+        if own
+            .iter()
+            .map(|it| &it.episode)
+            .chain(queue.waiting().map(|it| &it.job.episode))
+            .any(|it| it.claimed_cores() > 1)
+        {
+            return None;
+        }
         let beyond = own.len().checked_sub(cores).filter(|_| own.iter().any(|it| it.placed.elapsed() >= LEAST_AGE))?;
         // Those that take turns end together, so few may before the batch has its first verdict.
         let wave = if queue.last_end_ns.is_some() { cores } else { cores / 2 };

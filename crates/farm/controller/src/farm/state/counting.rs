@@ -160,6 +160,7 @@ impl Farm {
             },
             false => Demand { cores: ENDING_CORES / cluster.parts.len() as f64, ..Demand::default() },
         };
+        let demand = Demand { cores: demand.with_claims(demand.cores), ..demand };
         usage.charge(demand);
         // What an earlier leader placed counts as preparing until its hosts are heard from.
         if !part.has_guests() || cluster.is_preparing() && !cluster.inherited && !cluster.is_slow_to_start {

@@ -9,6 +9,7 @@ fn pick<T: Copy>(dice: &mut Rand32, choices: &[T]) -> T {
 
 fn any_demand(dice: &mut Rand32) -> Demand {
     Demand {
+        claimed_cores: 1,
         cores: pick(dice, &[0.0, 0.1, 0.3, 1.0, 1.0]),
         memory_bytes: pick(dice, &[0, 1, 1, 8, 30, 200]) * GIB,
         processes: pick(dice, &[2, 30]),

@@ -48,8 +48,8 @@ use storing::Unstored;
 
 /// A trunk that is only for its batch goes once no cluster here has shared it for this long. Its takers went elsewhere.
 const MAX_UNTAKEN: Duration = Duration::from_secs(15);
-/// Each keeps a thread, and some descriptors for each member.
-const MAX_MEMBERS: usize = 256;
+/// Each keeps a thread. Their memory, processes and descriptors are counted too.
+const MAX_TRUNKS: usize = 256;
 const LEASE_MS: u64 = 60_000;
 
 pub struct Trunk {
@@ -300,15 +300,14 @@ impl Node {
         lineage: &Arc<ForkLineage>,
     ) -> Result<(Arc<Paused>, u64)> {
         let over_cap = || Error::Refused("it is over the agent's cap on kept trunks".to_owned());
-        let (memory_bytes, spec) = (self.size_to_keep(part, lineage).ok_or_else(over_cap)?, self.spec_of_trunk(spec));
+        let (memory_bytes, spec) = (self.size_to_keep(part).ok_or_else(over_cap)?, self.spec_of_trunk(spec));
         let paused = Paused { part: continuation(part, &spec).await?, folder: spec.folder, lineage: lineage.clone() };
         Ok((Arc::new(paused), memory_bytes))
     }
 
     /// A part's memory, if it is within the caps on kept trunks.
-    fn size_to_keep(&self, part: &Part, lineage: &ForkLineage) -> Option<u64> {
-        let memory_bytes = part.gauges().memory_bytes.load(Relaxed);
-        (memory_bytes <= self.trunk_bytes && lineage.members.len() <= MAX_MEMBERS).then_some(memory_bytes)
+    fn size_to_keep(&self, part: &Part) -> Option<u64> {
+        Some(part.gauges().memory_bytes.load(Relaxed)).filter(|memory_bytes| *memory_bytes <= self.trunk_bytes)
     }
 
     /// A search leaves many trunks that nothing else can use, so those make room for each other first.
@@ -317,7 +316,7 @@ impl Node {
         let trunks = &mut state.trunks;
         trunks.push(new);
         while trunks.iter().map(|trunk| trunk.memory_bytes).sum::<u64>() > self.trunk_bytes
-            || trunks.iter().map(|trunk| trunk.paused.lineage.members.len()).sum::<usize>() > MAX_MEMBERS
+            || trunks.len() > MAX_TRUNKS
             || processes_of(trunks) > most_processes
         {
             let earlier = &trunks[..trunks.len() - 1];

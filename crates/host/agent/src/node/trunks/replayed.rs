@@ -87,7 +87,7 @@ impl Node {
             let since = Instant::now();
             let paused = self.replay_until(id, latest.map(|(_, from)| from), at_ns, spec, lineage.clone()).await?;
             latest = Some((at_ns, paused.clone()));
-            let Some(memory_bytes) = self.size_to_keep(&paused.part, &lineage) else { continue };
+            let Some(memory_bytes) = self.size_to_keep(&paused.part) else { continue };
             let cost = since.elapsed();
             keep(at_ns, &paused, memory_bytes, cost);
             let is_dear = cost >= LEAST_COST && is_worth_storing(&paused.part, cost);

@@ -64,9 +64,9 @@ impl Books {
                 if self.output.capture(index, sent_ns, bytes) {
                     member.add_notice(sent_ns, "its host's packet capture is full, and ends here");
                 }
-                if !letter.map_or(Ok(false), |letter| self.check_letter(shortcuts, slot, to, sent_ns, letter))? {
-                    self.transmit(index, to, sent_ns, bytes);
-                }
+                let is_collected =
+                    letter.map_or(Ok(false), |it| self.check_letter(shortcuts, slot, to, sent_ns, it))?;
+                self.transmit(index, to, sent_ns, bytes, is_collected);
             }
             FromGuest::Output { stream, at_ns, bytes } => {
                 if self.output.members[slot].console.print(at_ns, stream_of(stream), bytes).is_err() {
@@ -249,24 +249,23 @@ impl Books {
     }
 
     /// Holds a packet that was posted to the terms of the post, and returns whether its receiver has it already.
-    fn check_letter(&mut self, shortcuts: &Shortcuts, slot: usize, to: u16, sent_ns: u64, letter: u64) -> Flow<bool> {
-        let (sender, arrival_ns) = (&self.world.members[slot], sent_ns + BASE_LATENCY_NS);
-        let is_collected = shortcuts.is_collected(self.world.route(sender.record.index, to), letter);
-        let is_collected = is_collected.ok_or_else(|| sender.lost("it posted a packet on a link that has no post"))?;
-        if self.barrier.members_warped_in(sent_ns..arrival_ns) {
+    fn check_letter(&self, shortcuts: &Shortcuts, slot: usize, to: u16, sent_ns: u64, letter: u64) -> Flow<bool> {
+        let sender = &self.world.members[slot];
+        let link = self.world.posted_link(sender.record.index, to);
+        let (latency_ns, to_slot) = link.ok_or_else(|| sender.lost("it posted a packet on a link that has no post"))?;
+        if self.barrier.members_warped_in(sent_ns + latency_ns - BASE_LATENCY_NS..sent_ns + latency_ns) {
             return Err(Ending::failure(Cause::Broken, WARPED_IN_FLIGHT));
         }
-        if is_collected && arrival_ns > self.barrier.now_ns() {
-            self.world.note_flight(to, arrival_ns);
-        }
-        Ok(is_collected)
+        Ok(shortcuts.is_collected(to_slot, letter))
     }
 
     /// Puts a packet on its link. It waits for its time at its receiver's host.
-    fn transmit(&mut self, from: u16, to: u16, sent_ns: u64, bytes: &[u8]) {
+    fn transmit(&mut self, from: u16, to: u16, sent_ns: u64, bytes: &[u8], is_collected: bool) {
         for (arrival_ns, bytes) in self.world.switch.arrivals(from, to, sent_ns, bytes) {
             match self.world.plan.homes[usize::from(to)] {
-                Home::Here { .. } => self.world.receive(from, to, arrival_ns, &bytes, self.barrier.now_ns()),
+                Home::Here { .. } => {
+                    self.world.receive(from, to, arrival_ns, &bytes, self.barrier.now_ns(), is_collected)
+                }
                 Home::On { part } => {
                     let is_quiet = lockstep_netstack::is_quiet(&bytes, arrival_ns);
                     self.barrier.send_packet(part, Packet { from, to, arrival_ns, is_quiet, bytes: bytes.into_owned() })
@@ -275,7 +274,7 @@ impl Books {
         }
         if let Some((arrival_ns, answer)) = self.world.switch.take_answer() {
             // It comes from the sender itself, since no partition may stop it.
-            self.world.receive(from, from, arrival_ns, &answer, self.barrier.now_ns());
+            self.world.receive(from, from, arrival_ns, &answer, self.barrier.now_ns(), false);
         }
         if let Some(bytes) = self.world.switch.take_overflow() {
             self.world.note_overflow(from, to, sent_ns, bytes);

@@ -5,6 +5,7 @@ use crate::{
     cores,
     part::{Flow, turns::Slot},
 };
+use itertools::Itertools;
 use lockstep_world::{Member, Trouble};
 use rustix::thread::sched_setaffinity;
 use std::{
@@ -12,6 +13,9 @@ use std::{
     os::fd::AsFd,
     thread::{self, ScopedJoinHandle},
 };
+
+/// With more members than this, each thread copies several.
+const MOST_WORKERS: usize = 64;
 
 impl Fork<'_> {
     pub(super) fn copy_guests(&self, copies: &mut [NewCopy]) -> Flow<io::Result<()>> {
@@ -51,18 +55,29 @@ impl Fork<'_> {
         homes: &[usize],
         copy: impl Fn(usize, &Slot) -> Result<io::Result<T>, Trouble> + Sync,
     ) -> Flow<io::Result<Vec<T>>> {
-        let (home, own) = (self.turns.seating.home, [homes, self.turns.seating.claimed_core().as_slice()].concat());
+        let (home, own) =
+            (self.turns.seating.home, Vec::from_iter(self.turns.seating.claimed_cores().chain(homes.iter().copied())));
         let usable = cores::own_and_unclaimed(&self.host.0.cores, &own);
-        let copy_member = |place, member: &Member, slot| copy(place, slot).map_err(|why| member.lost(why));
         // New threads inherit it.
         sched_setaffinity(None, &cores::set_of(&usable)).map_err(io::Error::from)?;
+        let members = Vec::from_iter(self.books.world.members.iter().zip(&self.turns.slots).enumerate());
+        let (shares, count) =
+            (members.chunks(members.len().div_ceil(MOST_WORKERS).max(1)), self.books.world.plan.names.len());
+        let copy = &copy;
+        let is_shared = shares.len() < members.len();
         let copied: Flow<Vec<_>> = thread::scope(|scope| {
-            let members = self.books.world.members.iter().zip(&self.turns.slots);
-            let workers = members.enumerate().map(|(place, (member, slot))| {
-                let own_cores = cores::share_of(&usable, member.record.index.into(), self.books.world.plan.names.len());
+            let workers = shares.enumerate().map(|(nth, share)| {
+                let (_, (first, _)) = share[0];
+                let own_cores =
+                    cores::share_of(&usable, if is_shared { nth } else { first.record.index.into() }, count);
                 let work = move || {
                     let _ = sched_setaffinity(None, &own_cores);
-                    slot.guest.processes.roaming(&own_cores, home, || copy_member(place, member, slot))
+                    let copy = |&(place, (member, slot)): &(usize, (&Member, &Slot))| {
+                        slot.guest
+                            .processes
+                            .roaming(&own_cores, home, || copy(place, slot).map_err(|why| member.lost(why)))
+                    };
+                    share.iter().map(copy).collect::<Flow<io::Result<Vec<_>>>>()
                 };
                 thread::Builder::new().name("fork".to_owned()).spawn_scoped(scope, work)
             });
@@ -73,6 +88,6 @@ impl Fork<'_> {
             workers.collect::<Vec<_>>().into_iter().map(join).collect()
         });
         self.turns.seating.sit()?;
-        Ok(copied?.into_iter().collect())
+        Ok(copied?.into_iter().flatten_ok().collect())
     }
 }

@@ -126,21 +126,8 @@ impl Lanes {
 
     /// Evens the last period's work out over `count` lanes, by moves that clearly help. Returns the members that moved.
     pub fn spread(&mut self, count: usize) -> Vec<usize> {
-        let (mut loads_ns, mut moved) = (vec![0; count], Vec::new());
-        let mut members = Vec::from_iter(self.used_ns.iter().copied().enumerate());
-        members.iter().for_each(|(slot, own_ns)| loads_ns[self.of(*slot)] += own_ns);
-        members.sort_by_key(|(_, own_ns)| Reverse(*own_ns));
-        let margin_ns = members.first().map_or(0, |(_, most_ns)| most_ns / 8);
-        for (slot, own_ns) in members.into_iter().filter(|(_, own_ns)| *own_ns > margin_ns / 2) {
-            let (own, best) = (self.of(slot), (0..count).min_by_key(|lane| loads_ns[*lane]).unwrap_or(0));
-            if loads_ns[own] - own_ns > loads_ns[best] + margin_ns {
-                (loads_ns[own], loads_ns[best]) = (loads_ns[own] - own_ns, loads_ns[best] + own_ns);
-                self.lanes.resize(self.lanes.len().max(slot + 1), 0);
-                self.lanes[slot] = best;
-                moved.push(slot);
-            }
-        }
-        moved
+        let margin_ns = self.used_ns.iter().max().map_or(0, |most_ns| most_ns / 8);
+        even_out(&mut self.lanes, &self.used_ns, count, margin_ns / 2, margin_ns)
     }
 
     /// Puts every member in the first lane, and returns those that moved.
@@ -166,6 +153,32 @@ impl Lanes {
         self.last_wait_ns = (2 * self.last_wait_ns).clamp(WAITS_NS.0, WAITS_NS.1);
         self.wait_ns = self.last_wait_ns;
     }
+}
+
+/// Moves members that have used more than `least_ns` to the emptiest lane, if their own has `margin_ns` more even without
+/// them. Members past the end of `lanes` are in the first. Returns those that moved.
+pub(super) fn even_out(
+    lanes: &mut Vec<usize>,
+    used_ns: &[u64],
+    count: usize,
+    least_ns: u64,
+    margin_ns: u64,
+) -> Vec<usize> {
+    let lane_of = |lanes: &[usize], slot: usize| lanes.get(slot).copied().unwrap_or(0);
+    let (mut loads_ns, mut moved) = (vec![0; count], Vec::new());
+    let mut members = Vec::from_iter(used_ns.iter().copied().enumerate());
+    members.iter().for_each(|(slot, own_ns)| loads_ns[lane_of(lanes, *slot)] += own_ns);
+    members.sort_by_key(|(_, own_ns)| Reverse(*own_ns));
+    for (slot, own_ns) in members.into_iter().filter(|(_, own_ns)| *own_ns > least_ns) {
+        let (own, best) = (lane_of(lanes, slot), (0..count).min_by_key(|lane| loads_ns[*lane]).unwrap_or(0));
+        if loads_ns[own] - own_ns > loads_ns[best] + margin_ns {
+            (loads_ns[own], loads_ns[best]) = (loads_ns[own] - own_ns, loads_ns[best] + own_ns);
+            lanes.resize(lanes.len().max(slot + 1), 0);
+            lanes[slot] = best;
+            moved.push(slot);
+        }
+    }
+    moved
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Which cores a part's thread and its members run on.
 
+mod dealer;
 mod lanes;
 mod urgency;
 
@@ -11,11 +12,16 @@ use crate::{
     cores::{self, BorrowedCore, CoreClaim, Survey},
     hooks,
 };
+use dealer::Dealer;
 use lanes::{Advice, Lanes};
 use lockstep_api::link::CpuTime;
 use lockstep_device::MAX_LANES;
-use lockstep_episode::Computing;
-use std::{io, mem, sync::Arc, time::Duration};
+use lockstep_episode::{Computing, Episode};
+use std::{
+    io, mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use urgency::Urgency;
 
 /// A hand-off takes less than this. Hand-offs that took this much more waited for the core.
@@ -25,6 +31,8 @@ const SLOW_HANDOFF_NS: u64 = 200_000;
 const ASK_EVERY_NS: u64 = 2_000_000;
 /// A part adds to the host's count of CPU time in steps of this much.
 const COUNT_EVERY_NS: u64 = 20_000_000;
+/// On claimed cores a tick ends no window for this long. Ticks come as many times as often as there are lanes.
+const CLAIMED_WINDOW_NS: u64 = 4_000_000;
 
 pub struct Seating {
     host: Host,
@@ -39,11 +47,16 @@ pub struct Seating {
     cpu_time: CpuTime,
     /// How long the part had been idle at the last review.
     idle: Duration,
-    /// Only free computing has lanes. Charges and the budgets for splits are measured, so they would depend on the host's idle cores.
+    /// Only free computing borrows cores. Charges and the budgets for splits are measured, so they would depend on the host's idle cores.
     computing: Computing,
     lanes: Lanes,
     /// The cores of the other lanes.
     borrowed: Vec<BorrowedCore>,
+    /// How many cores it is to have whenever it runs. With more than one, the dealer gives the lanes, and it borrows none.
+    pub own_cores: usize,
+    dealer: Dealer,
+    /// The cores of the dealer's other lanes. They too are given up while the cluster is paused.
+    claimed: Vec<CoreClaim>,
     asked_real_ns: u64,
     survey: Survey,
 }
@@ -55,7 +68,7 @@ impl Drop for Seating {
 }
 
 impl Seating {
-    pub fn new(host: &Host, mailbox: &Arc<Mailbox>, computing: Computing) -> Self {
+    pub fn new(host: &Host, mailbox: &Arc<Mailbox>, episode: &Episode) -> Self {
         let claim = CoreClaim::take(&host.0.cores);
         Self {
             host: host.clone(),
@@ -66,24 +79,46 @@ impl Seating {
             waited_ns: 0,
             cpu_time: CpuTime::default(),
             idle: Duration::ZERO,
-            computing,
+            computing: episode.computing,
             lanes: Lanes::default(),
             borrowed: Vec::new(),
+            own_cores: hooks::claimed_cores().unwrap_or(episode.claimed_cores()).min(host.0.quota).min(MAX_LANES),
+            dealer: Dealer::default(),
+            claimed: Vec::new(),
             asked_real_ns: 0,
             survey: Survey::default(),
         }
     }
 
     pub fn lane(&self, slot: usize) -> usize {
-        hooks::lane(slot).unwrap_or_else(|| self.lanes.of(slot))
+        hooks::lane(slot).unwrap_or_else(|| self.own_lane(slot))
     }
 
-    pub fn claimed_core(&self) -> Option<usize> {
-        self.claim.as_ref().map(|claim| claim.core)
+    fn own_lane(&self, slot: usize) -> usize {
+        self.dealer.lane(slot).unwrap_or_else(|| self.lanes.of(slot))
+    }
+
+    pub fn claimed_cores(&self) -> impl Iterator<Item = usize> {
+        self.claim.iter().chain(&self.claimed).map(|claim| claim.core)
     }
 
     pub fn has_lanes(&self) -> bool {
-        self.lanes.are_several()
+        self.lanes.are_several() || self.is_dealt()
+    }
+
+    fn is_dealt(&self) -> bool {
+        self.dealer.lane(0).is_some()
+    }
+
+    /// For how long ticks end no window, if they would not for `own_ns` in one lane. Borrowed cores may be wanted back at any.
+    pub fn unattended_ns(&self, own_ns: u64) -> u64 {
+        if self.is_dealt() {
+            own_ns.max(CLAIMED_WINDOW_NS)
+        } else if self.has_lanes() || hooks::lane(0).is_some() {
+            0
+        } else {
+            own_ns
+        }
     }
 
     /// Moves the calling thread to the part's core.
@@ -111,7 +146,19 @@ impl Seating {
         if let Some(claim) = &mut self.claim {
             claim.renew(&self.host.0.cores, real_ns);
         }
-        self.follow_claim(slots)
+        self.follow_claim(slots)?;
+        let count = self.own_cores.min(slots.len());
+        if count > 1 && !self.is_dealt() { self.deal(slots, count) } else { Ok(()) }
+    }
+
+    fn deal(&mut self, slots: &[Slot], count: usize) -> io::Result<()> {
+        while self.claimed.len() + 1 < count {
+            let is_new = |core: &usize| *core != self.home && self.claimed.iter().all(|claim| claim.core != *core);
+            let others = Vec::from_iter(self.host.0.cores.iter().copied().filter(is_new));
+            self.claimed.push(CoreClaim::take(&others));
+        }
+        self.dealer.deal(slots.len(), count);
+        self.pin(slots, (0..slots.len()).filter(|slot| self.own_lane(*slot) != 0))
     }
 
     /// Comes once in each `period_ns` of real time.
@@ -119,11 +166,13 @@ impl Seating {
         let contended = mem::take(&mut self.waited_ns) > period_ns / 10;
         let idle = self.mailbox.gauges.idle();
         let has_rested = idle > mem::replace(&mut self.idle, idle) + Duration::from_nanos(period_ns / 20);
-        if has_rested && self.lanes.note_rest() || is_paused || real_ns() > self.asked_real_ns + period_ns {
+        let is_over = has_rested && self.lanes.note_rest() || real_ns() > self.asked_real_ns + period_ns;
+        if is_paused || is_over && !self.is_dealt() {
             self.give_back(slots)?;
         }
         self.urgency.review()?;
         self.claim.take_if(|_| is_paused);
+        self.claimed.retain(|_| !is_paused);
         if let Some(claim) = &mut self.claim {
             claim.rebalance(&self.host.0.cores, contended);
         }
@@ -134,7 +183,9 @@ impl Seating {
         let Some(claim) = self.claim.as_ref().filter(|claim| claim.core != self.home) else { return Ok(()) };
         self.home = claim.core;
         self.lanes.gather();
+        self.dealer.gather();
         self.borrowed.clear();
+        self.claimed.clear();
         self.pin(slots, 0..slots.len())?;
         self.sit()
     }
@@ -148,8 +199,12 @@ impl Seating {
         if self.cpu_time.wanted_ns >= COUNT_EVERY_NS {
             self.count_cpu_time();
         }
-        if waited_ns > SLOW_HANDOFF_NS && !self.lanes.are_several() {
+        if waited_ns > SLOW_HANDOFF_NS && !self.has_lanes() {
             self.waited_ns += waited_ns;
+        }
+        if self.is_dealt() {
+            let moved = self.dealer.note_window(works, took_ns);
+            return self.pin(slots, moved);
         }
         match self.lanes.judge(works, took_ns) {
             Advice::Gather if hooks::own_cores().is_none() => self.give_back(slots),
@@ -199,8 +254,10 @@ impl Seating {
         Ok(())
     }
 
-    /// Brings every member back to the part's own core.
+    /// Brings every member back to the part's own core, until the next window at least.
     pub fn give_back(&mut self, slots: &[Slot]) -> io::Result<()> {
+        let dealt = self.dealer.gather();
+        self.pin(slots, dealt)?;
         if self.borrowed.is_empty() {
             return Ok(());
         }
@@ -213,9 +270,11 @@ impl Seating {
     }
 
     fn pin(&self, slots: &[Slot], moved: impl IntoIterator<Item = usize>) -> io::Result<()> {
+        let mut parked = None;
         moved.into_iter().try_for_each(|slot| {
-            let core = self.lanes.of(slot).checked_sub(1).map_or(self.home, |nth| self.borrowed[nth].core);
-            slots[slot].guest.processes.pin(&[core])
+            let other = |nth: usize| self.claimed.get(nth).map_or_else(|| self.borrowed[nth].core, |claim| claim.core);
+            let core = self.own_lane(slot).checked_sub(1).map_or(self.home, other);
+            slots[slot].guest.processes.pin_since(&[core], *parked.get_or_insert_with(Instant::now))
         })
     }
 }

@@ -64,7 +64,8 @@ impl MemoryUse {
     pub fn is_due_after(&mut self, took_ns: u64) -> bool {
         self.unmeasured_ns += took_ns;
         self.share.iter_mut().for_each(|walked| walked.note_running(took_ns));
-        let is_due = self.due_in_ns() == 0;
+        // Among many members one would otherwise always be nearly due, and keep every window short.
+        let is_due = self.due_in_ns() <= self.unmeasured_ns / 8;
         if is_due {
             self.unmeasured_ns = 0;
         }

@@ -65,9 +65,10 @@ fn check_files(slots: &[Slot], check: fn(&Seal) -> io::Result<()>) -> io::Result
 impl Turns {
     /// It has no guests yet.
     pub fn new(host: &Host, mailbox: &Arc<Mailbox>, books: &Books) -> io::Result<Self> {
+        books.log.reserve_page(books.world.plan.names.len())?;
         Ok(Self {
             slots: Vec::new(),
-            seating: Seating::new(host, mailbox, books.world.plan.episode.computing),
+            seating: Seating::new(host, mailbox, &books.world.plan.episode),
             page: Mapped::new(books.log.page_file())?,
             called_real_ns: super::real_ns(),
             mailbox: mailbox.clone(),

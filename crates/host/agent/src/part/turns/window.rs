@@ -6,10 +6,10 @@ use crate::{
     hooks,
     part::{Books, Flow, real_ns, seating::Work},
 };
-use lockstep_device::{NEVER, Tally, Terms, TurnKind, Yield};
+use lockstep_device::{NEVER, Seated, Tally, Terms, TurnKind, Yield};
 use lockstep_record::Cause;
 use lockstep_world::{Ending, World};
-use std::{fmt::Display, mem, ops::RangeInclusive};
+use std::{fmt::Display, iter::once, mem, ops::RangeInclusive};
 
 /// A kernel that ends this many windows in a row at once, with the clock all but still, is lying, and its episode would never end.
 const STALLED_WINDOWS: u64 = 1 << 14;
@@ -62,9 +62,9 @@ impl Turns {
             books.world.serve_timers(own_ns);
             return live_to(books, &terms, own_ns + 1, began_real_ns);
         }
+        let own_ns = self.shortcuts.prepare(&mut books.world, &self.page, terms.now_ns);
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
         (0..self.slots.len()).try_for_each(|slot| self.load(books, slot))?;
-        self.shortcuts.prepare(&books.world, &self.page.post);
         // A part that waits long for its core finds each message there already, and so never sleeps.
         if books.barrier.is_pausing_across_hosts() {
             self.seating.urgency.note_wait()?;
@@ -97,9 +97,14 @@ impl Turns {
         let now_ns = ran.iter().map(|(_, status)| status.now_ns).fold(tally.now_ns, u64::max);
         let ended = books.barrier.end_window(&terms, now_ns, &tally, |nth| self.page.warps.read(nth));
         ended.map_err(|lie| blame(&books.world, &ran, lie))?;
-        if books.barrier.members_warped_in(terms.now_ns..books.world.flight_until_ns()) {
+        let flights_ns = self.shortcuts.flights_ns.iter().cloned();
+        if flights_ns
+            .chain(once(terms.now_ns..books.world.flight_until_ns()))
+            .any(|it| books.barrier.members_warped_in(it))
+        {
             return Err(blame(&books.world, &ran, WARPED_IN_FLIGHT));
         }
+        books.world.release_packets(now_ns);
         ran.iter().for_each(|(slot, status)| self.shortcuts.note_collected(*slot, status.collected));
 
         let (took_ns, mut works) = (closed_real_ns - opened_real_ns, mem::take(&mut self.scratch.works));
@@ -127,7 +132,8 @@ impl Turns {
 
     fn agent_due_ns(&self, world: &World, real_ns: u64) -> u64 {
         let unmeasured_ns = self.slots.iter().map(|slot| slot.memory.due_in_ns());
-        real_ns + unattended_ns(world.plan.is_spread(), real_ns.saturating_sub(self.called_real_ns), unmeasured_ns)
+        let own_ns = unattended_ns(world.plan.is_spread(), real_ns.saturating_sub(self.called_real_ns), unmeasured_ns);
+        real_ns + self.seating.unattended_ns(own_ns)
     }
 
     /// A turn at a stop, in which the kernel obeys its inbox and no program runs.
@@ -175,14 +181,22 @@ impl Turns {
 
     /// Wakes a member, and waits until the turn comes back.
     fn open(&self, Books { world, barrier, .. }: &Books, kind: TurnKind, terms: Terms, first: usize) -> Flow {
-        let members = world.members.iter().enumerate();
-        self.page.window.open(
-            kind,
-            terms,
-            first,
-            members.map(|(slot, member)| (member.rest(), self.seating.lane(slot))),
-        );
-        self.page.post.reset(self.slots.len(), kind == TurnKind::Running);
+        let is_running = kind == TurnKind::Running;
+        let slots = if is_running { 0..self.slots.len() } else { first..first + 1 };
+        let seated = |slot: usize| {
+            let member = &world.members[slot];
+            Seated {
+                rest: member.rest(),
+                lane: self.seating.lane(slot),
+                zone: self.shortcuts.zone(member.record.index),
+            }
+        };
+        self.page.window.open(kind, terms, first, slots.clone(), seated);
+        for flight_ns in self.shortcuts.flights_ns.iter().filter(|_| is_running) {
+            // They are too long and too near to fill it.
+            self.page.window.note_later_flight(flight_ns.clone());
+        }
+        self.page.post.reset(slots, is_running, world.switch.slow_room_bytes(world.members[first].due_ns()));
         // The turn can be lost with any member.
         let interruption = || self.first_death(world).or_else(|| self.mailbox.removal());
         let woken = |rings| {

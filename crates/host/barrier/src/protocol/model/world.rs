@@ -499,10 +499,10 @@ impl World {
 
     /// A member that has gone to sleep warps to its next event, if the shipping window lets it.
     fn use_loan(&mut self, at: usize, terms: Terms) {
-        let (host, window, mut warp) = (&mut self.hosts[at], Window::<1, BASE_NS>::default(), None);
+        let (host, window, mut warp) = (&mut self.hosts[at], Window::<1, BASE_NS, 1>::default(), None);
         let Local { due_ns, busy_until_ns, flight_until_ns, .. } = host.local();
         let rest = Rest { due_ns, busy_until_ns, hearing: Hearing::All };
-        window.open(TurnKind::Running, terms, 0, [(rest, 0)].into_iter());
+        window.open(TurnKind::Running, terms, 0, 0..1, |_| lockstep_device::Seated { rest, lane: 0, zone: 0 });
         window.begin_turn(0, 0);
         window.note_flight(flight_until_ns);
         window.note_computed(host.front_ns);

@@ -1,17 +1,17 @@
 //! What an agent does between windows, in the order of a part's loop.
 
 use super::{
-    Act, BASE_NS, MEMBERS, World,
+    Act, BASE_NS, MEMBERS, Window, World,
     member::{Packet, Phase, Place},
 };
 use crate::{Event, Local, protocol::Protocol, window};
-use lockstep_device::{Hearing, NEVER, Rest, Tally, Terms, TurnKind, WarpRecord, Window};
+use lockstep_device::{Hearing, NEVER, Rest, Seated, Tally, Terms, TurnKind, WarpRecord};
 use std::mem;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Host {
     protocol: Protocol,
-    pub window: Window<MEMBERS, BASE_NS>,
+    pub window: Window,
     /// Those of the window, while one is open.
     terms: Option<Terms>,
     /// The warps that members have made in it, and whether any has come to an event.
@@ -63,7 +63,10 @@ impl World {
     /// When the first packet that waits on a link here begins its flight.
     fn own_deadline_ns(&self, at: usize) -> u64 {
         let packets = self.members_of(at).flat_map(|member| &self.members[member].packets);
-        packets.filter(|it| it.place == Place::Link).map(|it| it.arrival_ns - BASE_NS).fold(NEVER, u64::min)
+        packets
+            .filter(|it| matches!(it.place, Place::Link | Place::Early))
+            .map(|it| it.arrival_ns - BASE_NS)
+            .fold(NEVER, u64::min)
     }
 
     /// Gives the members the packets that were sent before this time.
@@ -81,7 +84,7 @@ impl World {
         let flight_until_ns = self.hosts[at].flight_until_ns;
         let mut local = Local { due_ns: self.own_deadline_ns(at), flight_until_ns, ..Local::default() };
         for member in self.members_of(at) {
-            let Rest { due_ns, busy_until_ns, hearing } = self.members[member].rest(Place::Kernel);
+            let Rest { due_ns, busy_until_ns, hearing } = self.members[member].rest(Place::Early);
             (local.due_ns, local.busy_until_ns) = (local.due_ns.min(due_ns), local.busy_until_ns.max(busy_until_ns));
             if hearing == Hearing::All {
                 local.awaiting.insert(member as u16);
@@ -119,24 +122,51 @@ impl World {
                 };
                 self.require(self.members.iter().all(is_exact), "a stop came early or late");
                 self.judge_gap(stop.at_ns);
+                for member in self.members_of(at) {
+                    let packets = &mut self.members[member].packets;
+                    packets.iter_mut().filter(|it| it.place == Place::Early).for_each(|it| it.place = Place::Link);
+                    packets.retain(|it| it.place != Place::Link || !self.left.stop_cuts);
+                }
             }
         }
     }
 
     pub(super) fn open(&mut self, at: usize) {
         let mut terms = self.hosts[at].protocol.terms().expect("only a host with terms opens a window");
-        let due = self.members_of(at).map(|member| (self.members[member].rest(Place::Kernel).due_ns, member));
+        let due = self.members_of(at).map(|member| (self.members[member].rest(Place::Early).due_ns, member));
         let ((first_ns, first), own_ns) = (due.min().expect("it has members"), self.own_deadline_ns(at));
         if own_ns <= first_ns {
             self.release_packets(at, own_ns + 1);
             return self.end_window(at, terms, terms.now_ns.max(own_ns + 1), Tally::default());
         }
+        let (mut own_ns, mut flights_ns) = (NEVER, Vec::new());
+        for member in self.members_of(at) {
+            for packet in
+                self.members[member].packets.iter_mut().filter(|it| matches!(it.place, Place::Link | Place::Early))
+            {
+                if packet.arrival_ns <= terms.now_ns + self.left.posted_ns {
+                    packet.place = Place::Early;
+                    flights_ns.push(packet.arrival_ns - BASE_NS..packet.arrival_ns);
+                } else {
+                    own_ns = own_ns.min(packet.arrival_ns - BASE_NS);
+                }
+            }
+        }
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
         let seat = |member: usize| match self.left.homes[member] == at {
-            true => (self.members[member].rest(Place::Kernel), self.left.lanes[member]),
-            false => (Rest { due_ns: NEVER, busy_until_ns: 0, hearing: Hearing::Nothing }, self.left.lanes[first]),
+            true => {
+                let (lane, zone) = (self.left.lanes[member], self.left.zones[member]);
+                Seated { rest: self.members[member].rest(Place::Early), lane, zone }
+            }
+            false => {
+                let rest = Rest { due_ns: NEVER, busy_until_ns: 0, hearing: Hearing::Nothing };
+                Seated { rest, lane: self.left.lanes[first], zone: 0 }
+            }
         };
-        self.hosts[at].window.open(TurnKind::Running, terms, first, (0..MEMBERS).map(seat));
+        let (window, far_ns) = (&self.hosts[at].window, self.left.far_lookahead_ns);
+        window.set_lookaheads(&[[far_ns, far_ns], [far_ns, 0]]);
+        window.open(TurnKind::Running, terms, first, 0..MEMBERS, seat);
+        assert!(flights_ns.into_iter().all(|flight_ns| window.note_later_flight(flight_ns)));
         (self.hosts[at].terms, self.members[first].phase) = (Some(terms), Phase::Woken);
     }
 
@@ -149,6 +179,10 @@ impl World {
         self.require(are_within, "a member is past the cluster");
         self.end_window(at, terms, tally.now_ns, tally);
         self.release_packets(at, tally.now_ns);
+        for member in self.members_of(at) {
+            let uncollected = self.members[member].packets.iter_mut().filter(|it| it.place == Place::Post);
+            uncollected.for_each(|it| it.place = Place::Link);
+        }
         // Only the flight outlasts a window, and the rest would tell equal states apart.
         let host = &mut self.hosts[at];
         let flight_until_ns = mem::take(&mut host.window).flight_until_ns();

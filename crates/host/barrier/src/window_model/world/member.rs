@@ -44,6 +44,8 @@ pub enum Place {
     /// The agent there has it.
     Link,
     Post,
+    /// The kernel has it, though a stop may yet take it back.
+    Early,
     Kernel,
 }
 
@@ -89,7 +91,8 @@ impl World {
         }
         let mut deeds = vec![Deed::Rest(Hearing::All), Deed::Rest(Hearing::Loud)];
         for to in (0..MEMBERS).filter(|to| *to != slot && self.left.packets > 0) {
-            let ways: &[Way] = match self.left.homes[to] == self.left.homes[slot] && self.left.latency_ns == BASE_NS {
+            let has_post = self.left.latency_ns(slot, to) <= self.left.posted_ns.max(BASE_NS);
+            let ways: &[Way] = match self.left.homes[to] == self.left.homes[slot] && has_post {
                 true => &[Way::Post, Way::QuietPost, Way::Agent],
                 false => &[Way::Agent, Way::QuietAgent],
             };
@@ -124,11 +127,12 @@ impl World {
     pub(super) fn step(&mut self, slot: usize) {
         let host = self.left.homes[slot];
         let (member, window) = (&mut self.members[slot], &self.hosts[host].window);
-        let rest = member.rest(Place::Kernel);
+        let rest = member.rest(Place::Early);
         match member.phase {
             Phase::Woken => {
                 window.begin_turn(slot, 0);
-                member.packets.iter_mut().filter(|it| it.place == Place::Post).for_each(|it| it.place = Place::Kernel);
+                let place = if self.left.posted_ns > BASE_NS { Place::Early } else { Place::Kernel };
+                member.packets.iter_mut().filter(|it| it.place == Place::Post).for_each(|it| it.place = place);
                 (member.phase, member.horizon_ns) = (Phase::Idle, window.turn_end_ns(slot));
                 self.start_others(slot);
             }
@@ -142,19 +146,21 @@ impl World {
     }
 
     fn pass_to(&mut self, slot: usize, to_ns: u64) {
-        let (host, mut warp) = (self.left.homes[slot], None);
-        if self.window_of(slot).pass_to(slot, to_ns, |_, record| warp = Some(warp_of(record))).is_none() {
+        let (host, mut warps) = (self.left.homes[slot], Vec::new());
+        if !self.window_of(slot).pass_to(slot, to_ns, |_, record| warps.push(warp_of(record))) {
             return self.members[slot].phase = Phase::Ending;
         }
-        if let Some(warp) = warp {
+        for warp in warps {
+            self.fly_towards(warp.from_ns);
             self.judge_warp(warp, Some(slot));
             self.hosts[host].loaned.push(warp);
             self.has_used_loan = true;
         }
+        self.fly_towards(to_ns);
         self.judge_gap(to_ns);
         self.require(self.hosts[host].seq() == self.warps.len() as u64, "a member ran before its host had a warp");
         let member = &mut self.members[slot];
-        member.packets.retain(|it| it.arrival_ns > to_ns || it.place != Place::Kernel);
+        member.packets.retain(|it| it.arrival_ns > to_ns || it.place < Place::Early);
         let is_on_time = member.packets.iter().all(|it| it.arrival_ns > to_ns);
         if member.timer_ns == to_ns {
             member.timer_ns = NEVER;
@@ -162,6 +168,11 @@ impl World {
         (member.phase, member.front_ns, self.hosts[host].has_moved) = (Phase::Acting, to_ns + 1, true);
         self.live_to(to_ns + 1);
         self.require(is_on_time, LATE_PACKET);
+        let reach_ns = to_ns + self.left.lookahead_ns.max(self.left.far_lookahead_ns);
+        self.require(
+            self.members.iter().all(|it| it.front_ns <= reach_ns),
+            "a member's fault could no longer be on time",
+        );
         self.start_others(slot);
     }
 
@@ -185,16 +196,18 @@ impl World {
             }
             Deed::Send { to, by } => {
                 let (arrival_ns, is_quiet) =
-                    (now_ns + self.left.latency_ns, matches!(by, Way::QuietPost | Way::QuietAgent));
+                    (now_ns + self.left.latency_ns(slot, to), matches!(by, Way::QuietPost | Way::QuietAgent));
                 let place = match by {
                     Way::Post | Way::QuietPost => Place::Post,
                     _ if self.left.homes[to] == host => Place::Link,
                     _ => Place::Outbox,
                 };
-                window.note_flight(now_ns + BASE_NS);
+                // The kernel does not know the latency of a link that has no post.
+                let noted_ns = if place == Place::Post { arrival_ns } else { now_ns + BASE_NS };
+                assert!(window.note_way(now_ns, noted_ns), "the window has room for all flights");
                 match place {
                     Place::Post => window.note_posted(slot, to, arrival_ns, is_quiet),
-                    _ => window.note_sent(now_ns),
+                    _ => window.note_sent(slot, now_ns),
                 }
                 member.horizon_ns = member.horizon_ns.min(window.horizon_ns(slot));
                 if place == Place::Outbox {
@@ -203,7 +216,10 @@ impl World {
                 }
                 self.members[to].packets.push(Packet { arrival_ns, is_quiet, place });
                 self.members[to].packets.sort_unstable();
-                (self.left.packets, self.presumed_ns) = (self.left.packets - 1, self.presumed_ns.max(now_ns + BASE_NS));
+                self.left.packets -= 1;
+                if noted_ns == now_ns + BASE_NS {
+                    self.presumed_ns = self.presumed_ns.max(noted_ns);
+                }
                 self.live_to(now_ns + 1);
                 self.require(arrival_ns >= self.members[to].front_ns, LATE_PACKET);
                 self.require(self.warps.iter().all(|warp| warp.to_ns < now_ns), "a member acted before a warp's end");

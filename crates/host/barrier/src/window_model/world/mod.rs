@@ -12,7 +12,7 @@ use crate::{
     protocol::{Protocol, Tuning},
 };
 use agent::Host;
-use lockstep_device::{NEVER, Window};
+use lockstep_device::NEVER;
 use member::{Deed, Member, Phase, Place};
 use std::collections::VecDeque;
 
@@ -27,17 +27,31 @@ pub struct Scenario {
     /// Each member's host, and its lane there.
     pub homes: [usize; MEMBERS],
     pub lanes: [usize; MEMBERS],
-    /// The post serves only links with the base latency.
     pub latency_ns: u64,
+    /// The post serves links with the base latency, and those with up to this much. Kernels get packets this early.
+    pub posted_ns: u64,
+    /// The members of zone 1 have the base latency between them, and all other pairs this lookahead, if it is the greater.
+    pub zones: [usize; MEMBERS],
+    pub far_lookahead_ns: u64,
     /// Above the latency it breaks the rules, to show that the check can fail.
     pub lookahead_ns: u64,
     pub stop_ns: Option<u64>,
+    /// The stop drops the packets that still wait on their links, as a partition would.
+    pub stop_cuts: bool,
     /// How many more packets, and how many more waits, members may begin.
     pub packets: u8,
     pub waits: u8,
     /// How many more windows may be closed early.
     pub ticks: u8,
 }
+
+impl Scenario {
+    fn latency_ns(&self, from: usize, to: usize) -> u64 {
+        if [from, to].map(|member| self.zones[member]) == [1, 1] { BASE_NS } else { self.latency_ns }
+    }
+}
+
+pub type Window = lockstep_device::Window<MEMBERS, BASE_NS, MEMBERS>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Act {
@@ -103,7 +117,7 @@ impl World {
     }
 
     /// Every host's window has a seat for each member, at its index. Those of other hosts' members are never due.
-    fn window_of(&self, member: usize) -> &Window<MEMBERS, BASE_NS> {
+    fn window_of(&self, member: usize) -> &Window {
         &self.hosts[self.left.homes[member]].window
     }
 
@@ -122,6 +136,17 @@ impl World {
     fn live_to(&mut self, to_ns: u64) {
         let flying = self.arrivals_ns().filter(|arrival_ns| arrival_ns - BASE_NS < to_ns);
         self.lived_ns = flying.fold(self.lived_ns.max(to_ns), u64::max);
+    }
+
+    /// The cluster lives through the flights that begin before this time and that it can come to with no warp.
+    fn fly_towards(&mut self, to_ns: u64) {
+        let mut arrivals_ns = Vec::from_iter(self.arrivals_ns().filter(|arrival_ns| arrival_ns - BASE_NS < to_ns));
+        arrivals_ns.sort_unstable();
+        for arrival_ns in arrivals_ns {
+            if arrival_ns - BASE_NS <= self.lived_ns.max(self.presumed_ns) + BASE_NS {
+                self.lived_ns = self.lived_ns.max(arrival_ns);
+            }
+        }
     }
 
     fn arrivals_ns(&self) -> impl Iterator<Item = u64> {

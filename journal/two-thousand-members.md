@@ -1,0 +1,26 @@
+# Two thousand members
+
+**Problem.** A cluster had at most 250 members, and several costs grew with the square of their number. We found them by reading the code of a turn, a window, a stop and a fork for anything that visits each member.
+
+| cost | was | is |
+|---|---|---|
+| who is due next | three scans of all seats in each turn | a tournament tree for each zone and each lane |
+| routes | a byte for each pair, all written again at each fault of the network | a table of classes of members whose links are alike |
+| zones' latencies | a link with its own dice for each pair | a number for each member, and a table of zones |
+| what slow links hold | an entry for each pair that had ever talked | entries only while packets are on their way |
+| a turn at a stop | it seated every member, so a fork took N² | it seats one |
+| moving members between cores | a list of all the cluster's processes for each member | one list for all |
+| a fork | a thread for each member | at most 64 |
+| measuring memory | some member was always nearly due, which ended each window at its first tick | members are measured a ninth early |
+| kept base runs | 256 members in all | 256 runs, within the caps on memory, processes and open files |
+
+Each member still has all names in its `/etc/hosts`. That is a square, but a small one: a sleeping member took 0.8 MiB among 250 and 0.7 MiB among 1,000.
+
+**Trees, and not heaps.** A prototype had binary heaps whose keys packed the due time into 52 bits, which is only 52 days. A tree's indexes do not depend on its contents, so the agent can build one in a page that guests may be writing. It also tells who is first beside a given member, which each turn asks.
+
+**Classes.** Two members are alike as senders if they share a zone, their sides of each partition, and their changed links. A lossy link from one member to all others thus makes a handful of classes. Past 255, the rest send through the agent, which is always correct.
+
+**The page** grew from 300 KiB to 2 MiB, and is a real file with its blocks reserved. A cluster now reserves only the ranges that its size uses, so one of eight members takes no more disk than before.
+
+**Admission.** A kind that was never seen counted as 32 MiB and 2 processes a member, where a node takes 71 MiB and 11, and `sleep` takes under 1 MiB. A large one now goes by what each member took in episodes of the same shape.
+That is still a guess, so it only makes a cluster wait. A refusal goes by what every member is sure to take.
