@@ -60,7 +60,7 @@ fn a_compose_project_is_bounded_while_it_is_expanded() {
 fn each_limit_of_an_episode_holds_just_past_its_value() {
     let faults = format!("fault = [{}]\n", "{ at = '1s', heal = true },".repeat(10_001));
     for (text, words) in [
-        (format!("{PLAIN}count = 251"), "250"),
+        (format!("{PLAIN}count = 2001"), "2000"),
         (format!("{faults}{PLAIN}"), "10000"),
         (format!("{PLAIN}[[branch]]\nname = 'b'\n{faults}"), "10000"),
         (PLAIN.to_owned() + &each(10_001, |nth| format!("[[branch]]\nname = 'b{nth}'\n")), "10000"),

@@ -96,7 +96,7 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("[[member]]\ncommand = ['sh']", 5, "`name` is missing", "add"),
         ("[[member]]\ncommand = ['sh']\nname = 'DB1'", 7, "two members", "rename"),
         ("[[member]]\ncommand = ['sh']\nname = '../x'", 7, "host name", "letter"),
-        ("[[member]]\nname = 'x'\ncount = 300", 7, "303 members", "at most 250"),
+        ("[[member]]\nname = 'x'\ncount = 2050", 7, "2053 members", "at most 2000"),
         ("[fault]\nat = '1s'", 5, "list of tables", "double brackets"),
         ("[[fault]]\nat = '1s'\nkill = 'db7'", 7, "no member `db7`", "did you mean `db0`?"),
         ("[[fault]]\nkill = 'db0'", 5, "no time", "at ="),

@@ -125,7 +125,7 @@ fn mistakes_in_the_table_are_refused_at_their_lines() {
     let cases = [
         ("worker = 2", "unknown key `worker`"),
         ("workers = -1", "-1 cannot be a number of nodes"),
-        ("workers = 300", "too many nodes"),
+        ("workers = 2050", "too many nodes"),
         ("control_planes = 0", "no control plane"),
         ("version = '1.34'", "no node for Kubernetes 1.34"),
         ("version = '1.34.3'\nnode_image = 'acme/node:1'", "its own version"),

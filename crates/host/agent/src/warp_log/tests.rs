@@ -91,8 +91,8 @@ fn a_long_log_is_compact_and_keeps_its_newest_warps_in_bounded_space() {
     log.close().unwrap();
     let bytes: u64 = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
     // The window and the post share a file with the guests' warps, and are no part of the log.
-    let (bytes, page_bytes) =
-        (bytes - (size_of::<ClusterPage>() - size_of::<WarpPage>()) as u64, size_of::<ClusterPage>());
+    log.reserve_page(8).unwrap();
+    let page_bytes = 512 * std::os::unix::fs::MetadataExt::blocks(&log.page_file().metadata().unwrap());
     assert!(page_bytes <= 304 << 10 && size_of::<WarpPage>() <= 20 << 10, "{page_bytes}");
     let kept = read(folder.path()).unwrap();
     assert!(bytes < 4 * limits.segment_bytes && bytes < 8 * kept.warps.len() as u64, "{bytes}");
