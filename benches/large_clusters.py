@@ -63,6 +63,12 @@ def step(farm: Scratch, pid: int, cluster: str, name: str) -> None:
     print(f"to {name}: {took:.1f} s, rate {rate:.3f}, {warps:.0f} warps a second, {gib:.1f} GiB, {len(pids)} processes")
 
 
+def step_copy(farm: Scratch, pid: int, copy: str, clock_ns: int) -> None:
+    assert status(farm, copy)["clock_ns"] == clock_ns
+    step(farm, pid, copy, f"{clock_ns + 500_000_000}ns")
+    farm.lockstep("rm", copy)
+
+
 def warps_of(farm: Scratch, cluster: str) -> list[Any]:
     return [json.loads(line) for line in farm.lockstep("warps", cluster).splitlines()]
 
@@ -108,14 +114,10 @@ def main() -> None:
         cluster = timed(farm, "start", "--fresh", file, "--until", first)
         for name in steps:
             step(farm, pid, cluster, name)
+        clock_ns = status(farm, cluster)["clock_ns"]
         if options.copies:
-            clock_ns = status(farm, cluster)["clock_ns"]
-            for make in ("fork", cluster, "--paused"), ("save", cluster, "saved"), ("start", "saved"):
-                copy = timed(farm, *make)
-                if make[0] != "save":
-                    assert status(farm, copy)["clock_ns"] == clock_ns
-                    step(farm, pid, copy, f"{clock_ns + 500_000_000}ns")
-                    farm.lockstep("rm", copy)
+            step_copy(farm, pid, timed(farm, "fork", cluster, "--paused"), clock_ns)
+            timed(farm, "save", cluster, "saved")
             assert status(farm, cluster)["clock_ns"] == clock_ns
         check_offsets(farm, cluster)
         if options.finish:
@@ -124,6 +126,9 @@ def main() -> None:
             print({key: report[key] for key in ("outcome", "cluster_seconds", "pause_us", "not_replayable")})
             if options.episode == "chatter":
                 check_packets(farm, cluster)
+        if options.copies:
+            farm.lockstep("rm", cluster)
+            step_copy(farm, pid, timed(farm, "start", "saved"), clock_ns)
 
 
 if __name__ == "__main__":

@@ -16,6 +16,10 @@
 
 Each member still has all names in its `/etc/hosts`. That is a square, but a small one: a sleeping member took 0.8 MiB among 250 and 0.7 MiB among 1,000.
 
+**One square is left, in a fork.** The sandbox's init clears each member and its copy of the other's files, and lists all the cluster's processes four times for that.
+On a crowded machine a fork of 100 members took 0.4 s, and one of 1,000 took 18 to 20 s, of which three quarters of the samples were that listing. A save forks too. The listing is what makes the audit safe, so we did not shorten it in haste.
+Auditing all members of a fork in one request would need only two listings.
+
 **Trees, and not heaps.** A prototype had binary heaps whose keys packed the due time into 52 bits, which is only 52 days. A tree's indexes do not depend on its contents, so the agent can build one in a page that guests may be writing. It also tells who is first beside a given member, which each turn asks.
 
 **Classes.** Two members are alike as senders if they share a zone, their sides of each partition, and their changed links. A lossy link from one member to all others thus makes a handful of classes. Past 255, the rest send through the agent, which is always correct.
@@ -23,4 +27,4 @@ Each member still has all names in its `/etc/hosts`. That is a square, but a sma
 **The page** grew from 300 KiB to 2 MiB, and is a real file with its blocks reserved. A cluster now reserves only the ranges that its size uses, so one of eight members takes no more disk than before.
 
 **Admission.** A kind that was never seen counted as 32 MiB and 2 processes a member, where a node takes 71 MiB and 11, and `sleep` takes under 1 MiB. A large one now goes by what each member took in episodes of the same shape.
-That is still a guess, so it only makes a cluster wait. A refusal goes by what every member is sure to take.
+That is still a guess, so it only makes a batch's cluster wait. Clusters from `start` teach nothing, so on a new farm a second one of 1,000 members needs 32 GiB to be free. A refusal goes by what every member is sure to take.
