@@ -64,4 +64,5 @@ The old one was a release build and the new one a debug build. Times are `task-c
 **The aim of a third was missed as measured:** the ratios are 0.38, 0.40 and 0.43. The debug build accounts for some of that. In a search of the same episode it ran about a fifth fewer branches in a core-second, though it spent less on prefixes.
 A release build has not been timed. What is left is mostly the shifts, which the rule for `fixed` demands.
 
-The changes were not measured apart. By count, stopping early alone leaves 7 of 30 pairs and 35 of 60 turns of shifts.
+The same debug build with `--runs 30` took 311 core-seconds, once. So stopping early gives 0.29 to 0.36 by itself. The sharing of boots and prefixes was not measured apart, and on a boot of under a second it did not make up for the debug build.
+That retry's estimate stood at 328 runs from its tenth second on. Its estimate of the time was twice too long at first, since the runs that boot come first.
