@@ -10,6 +10,5 @@ The aim is a cluster that is easier than kind, on which a team's own suite runs 
 | Kubernetes 1.35 and later | conda-forge had none, and lacks many patch releases that kind files name. `patches.rs` can already write `v1beta4`, and should do so by the release. |
 | A sample of the conformance suite in CI | [The suite](kubernetes-table.md#conformance) takes minutes to compile, so CI would have to keep it. |
 | Stages for `retry` | It boots each trial, since one install for each side would let a lucky placement of pods pass for a fix. [The design of stages](stages.md) has the reasons. |
-| Mounts that are really read-only | A write to a kind file's `readOnly` mount succeeds, in the node's own copy. |
 | Faults that aim at pods in files, sweeps and searches | Only the test can aim at pods, with `/lockstep/hit-pods`. |
 | A search with no sweep that is submitted through the API | It can hit the member `registry`. The command leaves that out, and the controller does not know to. |

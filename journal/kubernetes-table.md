@@ -105,7 +105,7 @@ None was run on Linux. CI has no sample, since the suite must first be compiled 
 Three bugs were mended: [a second cluster](bugs/wiped-control-plane-makes-a-second-cluster.md), [an upgrade that could not be run again](bugs/power-loss-in-an-upgrade-ends-the-control-plane.md) and [lost mounts](bugs/cut-first-boot-loses-a-nodes-mounts.md).
 For the first, the exact rule would be the cluster's time against the late node's `start`, but a wiped guest has only its date, which faults can move. The balancer is there whenever a control plane is late, so it became the witness.
 
-**One difference from kind stays.** A write to a `readOnly` mount succeeds, in the node's own copy, so a pod that needs to write there passes here and fails in kind. The manual says so.
+A write to a `readOnly` mount succeeded, in the node's own copy. That was [mended later](bugs/a-read-only-mount-could-be-written.md).
 
 | tried, once each | result |
 |---|---|

@@ -487,6 +487,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [inheriting-mutex-is-not-handed-over](inheriting-mutex-is-not-handed-over.md) | A priority-inheriting mutex was not handed over | mended |
 | [init-job-excuses-a-dead-server](init-job-excuses-a-dead-server.md) | An init job excused a server that died at once | mended |
 | [inotify-misses-a-write-that-keeps-its-time](inotify-misses-a-write-that-keeps-its-time.md) | `inotify` missed a write that kept its time | mended |
+| [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | mended |
+| [make-kept-a-stale-file-in-a-step](make-kept-a-stale-file-in-a-step.md) | An install step's `make` kept a stale file | mended |
 | [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | mended |
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
 | [interrupted-collect-mixes-runs-results](interrupted-collect-mixes-runs-results.md) | An interrupted `collect` mixed two runs' results | mended |

@@ -45,6 +45,8 @@ pub struct Node {
     pub version: Option<String>,
     pub labels: BTreeMap<String, String>,
     pub files: Vec<GuestFile>,
+    /// The paths of those that cannot be written.
+    pub read_only: Vec<String>,
     /// For each port of the test's loopback, the node's own.
     pub ports: BTreeMap<u16, u16>,
     /// The cluster's, and then its own.
@@ -235,6 +237,12 @@ impl NodeEntry {
             version: version.transpose()?,
             labels: self.labels,
             files: self.extra_mounts.iter().map(|mount| mount.resolve(&asked.folder)).collect::<Result<_, _>>()?,
+            read_only: self
+                .extra_mounts
+                .iter()
+                .filter(|it| it.read_only)
+                .map(|it| plain_path(&it.container_path))
+                .collect(),
             ports: ports.into_iter().flatten().collect(),
             patches: [common, &patches::read(&self.kubeadm_config_patches, &self.json_patches)?].concat(),
         })

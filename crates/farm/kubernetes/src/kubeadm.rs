@@ -101,7 +101,14 @@ pub fn configure(
     patches::apply(&node.patches, &mut documents)?;
     documents.iter().try_for_each(check)?;
     let join = documents.pop().expect("it was just added");
-    Ok(plan::Node { name: member.name.clone(), address, init: documents, join, software: layout.software.clone() })
+    Ok(plan::Node {
+        name: member.name.clone(),
+        address,
+        init: documents,
+        join,
+        read_only: node.read_only.clone(),
+        software: layout.software.clone(),
+    })
 }
 
 /// Refuses what a patch has asked for and a node cannot do.

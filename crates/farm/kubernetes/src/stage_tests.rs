@@ -1,10 +1,16 @@
 //! Which stages an edit of a project leaves, from its files to their keys.
 
 use super::*;
-use lockstep_episode::{Loader, Programs, SharedPoint};
+use lockstep_episode::{GuestFile, Loader, Programs, SharedPoint, Source};
 use lockstep_oci::Images;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use std::{collections::HashSet, fs, os::unix::fs::PermissionsExt, path::Path, time::SystemTime};
+use std::{
+    collections::HashSet,
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 const EPISODE: &str = "[kubernetes]
 zone = 'z{0}'
@@ -32,13 +38,17 @@ async fn stages(folder: &Path, words: [u32; 6]) -> Vec<SharedPoint> {
     let text = (0..)
         .zip(words)
         .fold(EPISODE.to_owned(), |text, (nth, word)| text.replace(&format!("{{{nth}}}"), &word.to_string()));
+    fs::write(folder.join("project/e.toml"), text).unwrap();
+    supplied(folder).await.stage_points(0)
+}
+
+async fn supplied(folder: &Path) -> Episode {
     let path = folder.join("project/e.toml");
-    fs::write(&path, text).unwrap();
     let mut episode = Loader::new(Programs::OnTheFarm, &[]).with_kubernetes(expand).load(&path).unwrap();
     let (left_out, tell) = (|_: &Path| HashSet::new(), |_: &str| ());
     let mut images = Images::new(Some(folder.join("images")), folder.join("cache"));
     Supplier::new(folder.join("cache"), &left_out, &tell).give_files(&mut episode, &mut images).await.unwrap();
-    episode.stage_points(0)
+    episode
 }
 
 #[tokio::test]
@@ -104,4 +114,57 @@ async fn a_step_has_what_its_links_lead_to_and_notices_an_edit_there() {
     }
     let episode = Loader::new(Programs::OnTheFarm, &[]).with_kubernetes(expand).load(&path("e.toml")).unwrap();
     assert!(episode.members[2].machine(3).files.iter().any(|file| Path::new(&file.path) == path("seed.sh")));
+}
+
+/// Whether `make` would build the first file again from the second.
+fn is_stale(target: &Path, source: &Path) -> bool {
+    let rule = format!("{}: {} ; true", target.display(), source.display());
+    let mut make = std::process::Command::new("make");
+    !make.args(["--question", "--no-builtin-rules", "--file=/dev/null", "--eval", &rule]).status().unwrap().success()
+}
+
+#[tokio::test]
+async fn make_finds_the_same_files_stale_in_a_step_and_in_the_test_and_a_later_checkout_keeps_the_stages() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(2));
+    let path = |name: &str| folder.path().canonicalize().unwrap().join("project").join(name);
+    let text = "test.command = ['test']\n[kubernetes]\ninstall = [{ run = ['make'], inputs = ['a', 'b'] }]";
+    let names = ["a/one", "a/two", "b/three", "b/binary"];
+    for (name, contents) in names.into_iter().zip([&b"1"[..], b"2", b"3", b"\xff"]).chain([("e.toml", text.as_bytes())])
+    {
+        fs::create_dir_all(path(name).parent().unwrap()).and_then(|()| fs::write(path(name), contents)).unwrap();
+    }
+    let date = |name, ms| {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(1_700_000_000) + Duration::from_millis(ms);
+        fs::File::open(path(name)).and_then(|file| file.set_modified(time)).unwrap();
+    };
+    for _ in 0..8 {
+        // Some are equal, and some are within one second.
+        let times_ms = names.map(|_| 400 * random.random_range(0..5));
+        names.into_iter().zip(times_ms).for_each(|(name, ms)| date(name, ms));
+        let episode = supplied(folder.path()).await;
+        for machine in episode.members[2].machines() {
+            let copy = |name| {
+                let below = |file: &GuestFile| match (&file.source, path(name).strip_prefix(&file.path)) {
+                    (Source::Local(copy), Ok(below)) => Some(copy.join(below)),
+                    _ => None,
+                };
+                machine.files.iter().find_map(below).unwrap()
+            };
+            // An upload keeps only whole seconds.
+            assert!(names.iter().all(|name| copy(name).metadata().unwrap().mtime_nsec() == 0));
+            for (target, source) in names.iter().flat_map(|target| names.map(|source| (*target, source))) {
+                let (here, there) = (is_stale(&path(target), &path(source)), is_stale(&copy(target), &copy(source)));
+                assert_eq!(here, there, "{target} from {source}, with {times_ms:?}");
+            }
+        }
+    }
+
+    fs::write(path("b/binary"), "text").unwrap();
+    let mut stages = Vec::new();
+    for times_ms in [[1, 2, 2, 3], [70_000, 80_000, 80_000, 80_001], [2, 1, 1, 3]] {
+        names.into_iter().zip(times_ms).for_each(|(name, ms)| date(name, ms));
+        stages.push(supplied(folder.path()).await.stage_points(0));
+    }
+    assert_eq!(stages[0], stages[1]);
+    assert!(stages[0][0] == stages[2][0] && stages[0][1] != stages[2][1]);
 }

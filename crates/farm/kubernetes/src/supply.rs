@@ -4,17 +4,17 @@ use crate::{
     NODE_IMAGE, building,
     cache::{Cache, about, fixed_time},
     fetching, node_image, plan_of,
-    staging::{self, Times},
+    staging::{self, InOrder, Times},
 };
 use lockstep_episode::{Episode, GuestFile, Member, Source};
 use lockstep_node_plan::{
-    BUILDS_PATH, Build, Outside, PROGRAM, Plan, RELEASED_PROGRAMS, RELEASES, Software, archive_path, manifests_path,
-    system_image_path, url_path,
+    Action, BUILDS_PATH, Build, Outside, PROGRAM, Plan, RELEASED_PROGRAMS, RELEASES, Software, Step, archive_path,
+    manifests_path, system_image_path, url_path,
 };
 use lockstep_oci::Images;
 use lockstep_stand_ins::whole_name;
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
     fs::{self, File, Permissions},
     io,
     os::unix::fs::{MetadataExt, PermissionsExt},
@@ -36,7 +36,9 @@ pub struct Supplier<'a> {
     /// Gives what Lockstep itself has written in a folder, or reads from there by other means.
     left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>,
     tell: &'a dyn Fn(&str),
-    staged: HashMap<(PathBuf, bool, Times), PathBuf>,
+    /// By their sources, each with whether it loses what git ignores.
+    staged: HashMap<(PathBuf, bool), PathBuf>,
+    staged_in_order: HashMap<Vec<(PathBuf, bool)>, InOrder>,
     /// The builds that have run for this command, which episodes may share.
     built: Vec<(Build, building::Outcome)>,
 }
@@ -69,7 +71,15 @@ impl<'a> Supplier<'a> {
     pub fn new(cache: PathBuf, left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>, tell: &'a dyn Fn(&str)) -> Self {
         let lasting = Cache { folder: cache.join("images"), most_idle: Duration::from_hours(30 * 24) };
         let copies = Cache { folder: cache.join("copies"), most_idle: Duration::from_hours(1) };
-        Self { lasting, copies, left_out, tell, staged: HashMap::new(), built: Vec::new() }
+        Self {
+            lasting,
+            copies,
+            left_out,
+            tell,
+            staged: HashMap::new(),
+            staged_in_order: HashMap::new(),
+            built: Vec::new(),
+        }
     }
 
     /// Builds those that the cache lacks. It must come before other images are looked for by their names.
@@ -159,7 +169,7 @@ impl<'a> Supplier<'a> {
                     }
                 }
                 Some(Plan::Test(_, test)) => {
-                    self.stage_files(member)?;
+                    self.stage_files(member, test.step.as_ref())?;
                     self.give_outside(member, &test.outside).await?;
                     if let Some(Source::Local(image)) = &node_image {
                         self.give_tools(member, image).map_err(about("the nodes' image"))?;
@@ -183,22 +193,37 @@ impl<'a> Supplier<'a> {
     }
 
     /// The folder in which a machine starts is a project's, and loses what git ignores. All else was named.
-    fn stage_files(&mut self, test: &mut Member) -> io::Result<()> {
-        let times = if test.verdict { Times::YearEarlier } else { Times::Fixed };
-        let mut copies = Vec::new();
+    fn stage_files(&mut self, test: &mut Member, step: Option<&Step>) -> io::Result<()> {
+        let (mut places, mut sources) = (Vec::new(), Vec::new());
         for file in test.files.iter_mut().filter(|file| file.source.packed_digest().is_none()) {
             let Source::Local(source) = &mut file.source else { continue };
-            let key = (source.clone(), Some(&file.path) == test.working_dir.as_ref(), times);
-            if !self.staged.contains_key(&key) {
-                let copy = staging::stage(source, key.1, times, (self.left_out)(source), &self.copies)?;
-                self.staged.insert(key.clone(), copy);
+            sources.push((source.clone(), Some(&file.path) == test.working_dir.as_ref()));
+            places.push(source);
+        }
+        // kubectl and Helm look at no file's time, so for them not even the order need be in a stage's key.
+        if step.is_some_and(|step| !matches!(step.action, Action::Run(_))) {
+            for (place, source) in places.into_iter().zip(sources) {
+                *place = match self.staged.entry(source) {
+                    Entry::Occupied(known) => known.get().clone(),
+                    Entry::Vacant(new) => {
+                        let (source, heeds_git) = new.key();
+                        let copy =
+                            staging::stage(source, *heeds_git, Times::Fixed, (self.left_out)(source), &self.copies)?;
+                        new.insert(copy).clone()
+                    }
+                };
             }
-            source.clone_from(&self.staged[&key]);
-            copies.push(source.clone());
+            return Ok(());
         }
-        if times == Times::YearEarlier {
-            give(test, DATE_MARK, staging::date_mark(&copies, &self.copies)?);
-        }
+        let InOrder { copies, date_mark } = match self.staged_in_order.entry(sources) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => {
+                let staged = staging::stage_in_order(new.key(), self.left_out, &self.copies)?;
+                new.insert(staged).clone()
+            }
+        };
+        places.into_iter().zip(copies).for_each(|(place, copy)| *place = copy);
+        give(test, DATE_MARK, date_mark);
         Ok(())
     }
 

@@ -19,28 +19,33 @@ use std::{
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
-use walkdir::WalkDir;
-
-const YEAR: Duration = Duration::from_hours(365 * 24);
 
 /// The times of the copies.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Times {
+#[derive(Clone, Copy)]
+pub enum Times<'a> {
     Own,
-    /// They are older than any kept boot, and `make` still sees which of two is newer. These need a [`date_mark`].
-    YearEarlier,
+    /// Only the place of each among these, which are sorted, shows. See [`stage_in_order`].
+    InOrder(&'a [SystemTime]),
     /// They are no part of a stage's key, but for those of files that may hold a certificate.
     Fixed,
 }
 
-impl Times {
-    fn of(self, own: SystemTime, contents: &[u8]) -> SystemTime {
-        match self {
-            Self::YearEarlier => SystemTime::UNIX_EPOCH.max(own - YEAR),
+impl Times<'_> {
+    fn of(self, own: SystemTime, contents: &[u8]) -> io::Result<SystemTime> {
+        Ok(match self {
+            // Uploads have whole seconds. Tools have the fixed time, so `make` takes them for newer, which is the safe side.
+            Self::InOrder(all) => {
+                let place = all.binary_search(&own).map_err(|_| changed())?;
+                fixed_time() - Duration::from_secs((all.len() - place) as u64)
+            }
             Self::Fixed if !may_hold_certificate(contents) => fixed_time(),
             _ => own,
-        }
+        })
     }
+}
+
+fn changed() -> io::Error {
+    io::Error::other("it changed while it was read\n help: try again")
 }
 
 fn may_hold_certificate(contents: &[u8]) -> bool {
@@ -49,18 +54,40 @@ fn may_hold_certificate(contents: &[u8]) -> bool {
     !is_plain || may_hold_credential(contents)
 }
 
-/// An empty file with the real time of the newest file that may hold a certificate, in copies that are a year earlier.
-pub fn date_mark(copies: &[PathBuf], cache: &Cache) -> io::Result<PathBuf> {
-    let mut newest = fixed_time();
-    for entry in copies.iter().flat_map(WalkDir::new) {
-        let (found, path) = entry.and_then(|entry| Ok((entry.metadata()?, entry.into_path())))?;
-        let time = found.modified()? + YEAR;
-        if found.is_file() && time > newest && may_hold_certificate(&fs::read(path)?) {
-            newest = time;
+/// Copies that keep the order of their files' times, and nothing else of those.
+#[derive(Clone)]
+pub struct InOrder {
+    /// One for each source.
+    pub copies: Vec<PathBuf>,
+    /// An empty file with the real time of the newest file that may hold a certificate.
+    pub date_mark: PathBuf,
+}
+
+/// The copies are older than any kept boot, and `make` still sees which of any two files is newer.
+/// With each source comes whether it loses what git ignores.
+pub fn stage_in_order(
+    sources: &[(PathBuf, bool)],
+    left_out: &dyn Fn(&Path) -> HashSet<PathBuf>,
+    cache: &Cache,
+) -> io::Result<InOrder> {
+    let lists = sources.iter().map(|(source, heeds_git)| list(source, *heeds_git, left_out(source)));
+    let (lists, mut times, mut newest) = (lists.collect::<io::Result<Vec<_>>>()?, BTreeSet::new(), fixed_time());
+    for path in lists.iter().flatten() {
+        let found = path.symlink_metadata().map_err(about(path.display()))?;
+        if found.is_file() {
+            let time = found.modified()?;
+            times.insert(time);
+            if time > newest && may_hold_certificate(&fs::read(path).map_err(about(path.display()))?) {
+                newest = time;
+            }
         }
     }
+    let times = Vec::from_iter(times);
+    let copies =
+        sources.iter().zip(&lists).map(|((source, _), paths)| copy(source, paths, Times::InOrder(&times), cache));
     let key = format!("mark-{}", blake3::hash(format!("{newest:?}").as_bytes()));
-    cache.get(&key, |path| File::create_new(path)?.set_modified(newest))
+    let date_mark = cache.get(&key, |path| File::create_new(path)?.set_modified(newest))?;
+    Ok(InOrder { copies: copies.collect::<io::Result<_>>()?, date_mark })
 }
 
 enum Entry {
@@ -79,7 +106,7 @@ impl Entry {
             return Ok(found.is_dir().then_some(Self::Folder));
         }
         let contents = fs::read(path)?;
-        let time = times.of(found.modified()?, &contents);
+        let time = times.of(found.modified()?, &contents)?;
         Ok(Some(Self::File { contents, mode: found.permissions().mode() & 0o777, time }))
     }
 
@@ -148,10 +175,13 @@ pub fn stage(
     left_out: HashSet<PathBuf>,
     cache: &Cache,
 ) -> io::Result<PathBuf> {
-    let paths = list(source, heeds_git, left_out)?;
+    copy(source, &list(source, heeds_git, left_out)?, times, cache)
+}
+
+fn copy(source: &Path, paths: &[PathBuf], times: Times, cache: &Cache) -> io::Result<PathBuf> {
     let visit = |each: &mut dyn FnMut(&Path, Entry) -> io::Result<()>| {
         let mut key = blake3::Hasher::new();
-        for path in &paths {
+        for path in paths {
             let Some(entry) = Entry::read(path, times).map_err(about(path.display()))? else { continue };
             let below = path.strip_prefix(source).expect("the walk began there");
             writeln!(key, "{below:?} {}", entry.describe())?;
@@ -162,8 +192,7 @@ pub fn stage(
     let key = visit(&mut |_, _| Ok(()))?;
     cache.get(&key.to_hex(), |copy| {
         let copied = visit(&mut |below, entry| entry.write(&PathBuf::from_iter(copy.iter().chain(below))))?;
-        let changed = || io::Error::other(format!("{} changed while it was read\n help: try again", source.display()));
-        (copied == key).then_some(()).ok_or_else(changed)
+        (copied == key).then_some(()).ok_or_else(changed).map_err(about(source.display()))
     })
 }
 
@@ -237,9 +266,10 @@ mod tests {
             project.write(name, contents);
             File::open(root.join(name)).unwrap().set_modified(own(nth)).unwrap();
         }
-        let copy = stage(&root, true, Times::YearEarlier, HashSet::new(), &cache).unwrap();
+        let InOrder { copies, date_mark } = stage_in_order(&[(root, true)], &|_| HashSet::new(), &cache).unwrap();
         let time = |path: PathBuf| path.metadata().unwrap().modified().unwrap();
-        assert_eq!(files.map(|(name, _)| time(copy.join(name))), [1, 2, 3].map(|nth| own(nth) - YEAR));
-        assert_eq!(time(date_mark(&[copy], &cache).unwrap()), own(2));
+        let earlier = |seconds| fixed_time() - Duration::from_secs(seconds);
+        assert_eq!(files.map(|(name, _)| time(copies[0].join(name))), [3, 2, 1].map(earlier));
+        assert_eq!(time(date_mark), own(2));
     }
 }

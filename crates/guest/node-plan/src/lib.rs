@@ -76,6 +76,9 @@ pub struct Node {
     pub init: Vec<Value>,
     /// The document for `kubeadm join`.
     pub join: Value,
+    /// The files and folders that a kind file mounts so.
+    #[serde(default)]
+    pub read_only: Vec<String>,
     pub software: Software,
 }
 

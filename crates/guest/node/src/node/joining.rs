@@ -1,6 +1,6 @@
 //! Making the cluster, or joining it, also in the place of a machine whose disk was wiped.
 
-use super::{backups::BEFORE_JOINING, images::tag_of, names, volumes};
+use super::{backups::BEFORE_JOINING, images::tag_of, names, read_only, volumes};
 use crate::{
     api::{self, PAUSE, unless_done},
     credentials::{self, Answer, Credentials},
@@ -47,11 +47,13 @@ pub async fn join(cluster: &Cluster, node: &Node) -> Result<()> {
         };
         let Err(error) = tried else { return Ok(()) };
         eprintln!("lockstep: {} will try again to join: {error:#}", node.name);
+        read_only::release(node)?;
         run(&mut command("kubeadm", &["reset", "--force", "--skip-phases", "remove-etcd-member"])).await?;
         // It has the credentials of the last try, and there is none if that failed early.
         let _ = run(&mut command("busybox", &["killall", "-q", "kubelet"])).await;
         sleep(PAUSE * 5).await;
         BEFORE_JOINING.unpack().await?;
+        read_only::protect(node)?;
     }
 }
 

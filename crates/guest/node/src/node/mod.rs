@@ -10,6 +10,7 @@ mod names;
 mod network;
 pub mod plugin;
 mod policies;
+mod read_only;
 pub mod releases;
 mod volumes;
 
@@ -80,6 +81,7 @@ async fn work(cluster: &Cluster, node: &Node) -> Result<()> {
         daemons::configure_containerd(cluster, node, release.sandbox_image()?)?;
         first_boot = Some(release);
     }
+    read_only::protect(node)?;
     let take_part = async {
         if let Some(release) = first_boot {
             daemons::await_containerd().await;
