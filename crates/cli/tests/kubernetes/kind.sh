@@ -29,3 +29,12 @@ for place in web "[$(field pod/web '.status.podIPs[1].ip')]" "[$(field service/w
     kubectl exec client -- timeout 5 wget -qO- "$place/shelves.yaml" | cmp - crds/shelves.yaml
 done
 busybox timeout 5 busybox wget -qO- localhost:8080/shelves.yaml | cmp - crds/shelves.yaml
+
+# As under kind, nobody can write to a `readOnly` mount, before or after a power loss.
+is_refused() { ! "$@" 2> /tmp/error && grep 'Read-only file system' /tmp/error; }
+on_worker() { /run/lockstep/exec dual-worker "$@"; }
+is_refused kubectl exec web -- touch /files/new
+is_refused on_worker touch /mounted/shelves.yaml
+echo 'restart = "dual-worker"' > /run/lockstep/fault
+sleep 5
+is_refused on_worker rm /mounted/shelves.yaml
