@@ -110,7 +110,9 @@ impl Collection<'_> {
         tally.cases.cancelled_by = ended.as_ref().ok().and_then(|batch| batch.cancelled_by);
         let history = if ended.is_ok() { self.history(&tally.summary, interrupt).await } else { None };
         let page = self.links().map(|links| links.batch);
-        let printed = tally.summary.finish(&self.destination.out, &history.unwrap_or_default(), page.as_deref());
+        let advised = tally.summary.advise_on_boots(self.episodes);
+        let printed =
+            advised.and(tally.summary.finish(&self.destination.out, &history.unwrap_or_default(), page.as_deref()));
         ended.and_then(|batch| printed.and_then(|()| tally.summary.exit_of_batch(&batch)))
     }
 

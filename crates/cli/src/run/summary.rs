@@ -9,7 +9,7 @@ use crate::{
 use indicatif::HumanCount;
 use itertools::Itertools;
 use lockstep_api::{Batch, Canceller, ClusterId, FailureGroup, Outcome, Report, word};
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, NeedlessBoots, needless_boots};
 use lockstep_last_words::wording::wording;
 use lockstep_record::{AssertionTable, KILLED_CODE};
 use lockstep_search::failure::Groups;
@@ -18,7 +18,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Write},
     path::Path,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 /// In a larger batch, episodes that pass get no line of their own, but for the first few with a notice or a retry.
@@ -32,6 +32,7 @@ const LINE_CHARS: usize = 300;
 /// Of an episode's faults and notices, this many first and last ones are shown on a terminal.
 pub const HAPPENINGS_SHOWN: usize = 8;
 const SUSPECTS_SHOWN: usize = 3;
+const WORTH_SHARING: Duration = Duration::from_secs(30);
 
 /// An episode whose results have been saved. With `--json`, this is its line.
 #[derive(serde::Serialize)]
@@ -302,6 +303,20 @@ impl Summary {
 
     pub fn has_failures(&self) -> bool {
         !self.printer.json && self.groups.fingerprints().len() > 0
+    }
+
+    /// Says how episodes that booted apart could have shared a boot, if they took long enough for that to matter.
+    pub fn advise_on_boots(&self, episodes: &[Episode]) -> Result<()> {
+        let is_wanted = !self.printer.json && self.started.elapsed() > WORTH_SHARING;
+        if let Some(NeedlessBoots { count, member }) = is_wanted.then(|| needless_boots(episodes)).flatten() {
+            let boots = counted(count as u64, "boot");
+            writeln!(
+                io::stdout(),
+                "to save {boots}, give `{member}` a `start` at which the other members are up: episodes that differ only \
+                 in their verdict members then share the time before it"
+            )?;
+        }
+        Ok(())
     }
 
     /// `history` is the farm's list of the same failures, which says which are new.

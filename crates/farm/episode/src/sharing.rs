@@ -5,7 +5,11 @@
 
 use crate::{Episode, PrefixKey, limits::BRANCHES_PER_TRUNK, prefix::Past};
 use serde::{Deserialize, Serialize};
-use std::{borrow::Borrow, cmp::Reverse, collections::HashSet};
+use std::{
+    borrow::Borrow,
+    cmp::Reverse,
+    collections::{HashMap, HashSet},
+};
 
 /// This many boots that others wait for go ahead of all else. More would leave more trunks than an agent keeps.
 const EARLY_BOOTS: usize = 8;
@@ -137,12 +141,37 @@ fn in_order(mut families: Vec<Vec<Share>>, episodes: &[&Episode]) -> Vec<Share> 
     order
 }
 
+/// Boots that a batch could do without, if its verdict members had a `start`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct NeedlessBoots<'a> {
+    pub count: usize,
+    /// One of those members, which starts at once.
+    pub member: &'a str,
+}
+
+/// Finds episodes whose boots differ only in their verdict members.
+pub fn needless_boots(episodes: &[Episode]) -> Option<NeedlessBoots<'_>> {
+    let boot_key = |episode: &Episode| Some(Past::of(episode)?.key(1, ()));
+    let mut alike = HashMap::<_, HashMap<_, _>>::new();
+    for episode in episodes {
+        let early = episode.members.iter().find(|member| member.verdict && member.start_ns == 0);
+        let (Some(early), Some(own)) = (early, boot_key(episode)) else { continue };
+        let mut later = episode.outline();
+        later.members.iter_mut().filter(|member| member.verdict).for_each(|member| member.start_ns += 1);
+        if let Some(common) = boot_key(&later).filter(|_| later.members.iter().any(|member| member.start_ns == 0)) {
+            alike.entry(common).or_default().insert(own, &*early.name);
+        }
+    }
+    alike.retain(|_, boots| boots.len() > 1);
+    let member = *alike.values().flat_map(HashMap::values).min()?;
+    Some(NeedlessBoots { count: alike.values().map(|boots| boots.len() - 1).sum(), member })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::{Action, Branch, Fault, Member};
     use proptest::{collection::vec, option};
-    use std::collections::HashMap;
 
     fn episode(driver: &str, start_ns: u64, faults_ns: &[u64]) -> Episode {
         let driver = Member { start_ns, verdict: true, ..Member::new("driver", [driver]) };
@@ -181,6 +210,24 @@ mod tests {
         assert_eq!(found, [0, 60, 99, 99, 119]);
         assert_eq!(starts_ns([episode("a", 0, &[50]), episode("b", 0, &[50])]), [0, 0]);
         assert_eq!(starts_ns([episode("a", 0, &[]), episode("a", 0, &[]), episode("a", 0, &[9])]), [8, 0, 0]);
+    }
+
+    #[test]
+    fn boots_are_needless_just_if_a_later_verdict_member_would_share_them() {
+        let other_server = |driver| {
+            let mut episode = episode(driver, 0, &[50]);
+            episode.members[0].cpus = 2;
+            episode
+        };
+        let mut all = Vec::from(["a", "b", "b", "c"].map(|driver| episode(driver, 0, &[50])));
+        all.push(other_server("a"));
+        let boots = |all: &[Episode]| starts(all).iter().filter(|(at_ns, _)| *at_ns == 0).count();
+        assert_eq!((boots(&all), needless_boots(&all)), (4, Some(NeedlessBoots { count: 2, member: "driver" })));
+        assert_eq!(needless_boots(&all[3..]), None);
+        all.iter_mut().for_each(|episode| episode.members[1].start_ns = 20);
+        assert_eq!((boots(&all), needless_boots(&all)), (2, None));
+        let alone = |driver| Episode::new("e", episode(driver, 0, &[]).members.split_off(1));
+        assert_eq!(needless_boots(&["a", "b"].map(alone)), None);
     }
 
     #[test]
