@@ -7,6 +7,7 @@ use crate::{
     software,
     steps::text_of,
 };
+use ipnet::IpNet;
 use lockstep_episode::{GuestFile, Invalid, Kubernetes, Source, plain_path};
 use lockstep_node_plan::Software;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
@@ -33,6 +34,8 @@ pub struct Layout {
     pub pod_subnet: String,
     pub service_subnet: String,
     pub proxy_mode: String,
+    // It makes a boot cheaper. Off, since kubeadm's default is RSA. Turn it on if no test is about keys: journal/kubernetes-speed.md.
+    pub has_ecdsa_keys: bool,
     pub api_port: Option<u16>,
     pub feature_gates: BTreeMap<String, bool>,
     pub runtime_config: BTreeMap<String, String>,
@@ -168,12 +171,23 @@ impl Layout {
             let help = format!("use {}", PROXY_MODES.join(" or "));
             return Err(Invalid::new("proxy_mode", format!("`proxy_mode` cannot be {mode}"), help));
         }
+        let has_ecdsa_keys = match asked.keys.as_deref().unwrap_or("rsa") {
+            "rsa" => false,
+            "ecdsa" => true,
+            other => return Err(Invalid::new("keys", format!("`keys` cannot be {other}"), "use \"rsa\" or \"ecdsa\"")),
+        };
+        // kind's have room for 256 nodes.
+        let more_bits = nodes.len().div_ceil(256).next_power_of_two().ilog2() as u8;
+        let [pods_v4, pods_v6] = [("10.244.0.0", 16), ("fd00:10:244::", 56)].map(|(start, bits)| {
+            IpNet::new_assert(start.parse().expect("it is an address"), bits - more_bits).trunc().to_string()
+        });
         let subnets = |v4: &str, v6: &str| if is_dual_stack { format!("{v4},{v6}") } else { v4.to_owned() };
         Ok(Self {
             is_dual_stack,
+            has_ecdsa_keys,
             name: asked.name.clone().or(name).unwrap_or("kind".into()),
             nodes: nodes.into_iter().map(|node| node.resolve(&common, asked)).collect::<Result<_, _>>()?,
-            pod_subnet: networking.pod_subnet.unwrap_or(subnets("10.244.0.0/16", "fd00:10:244::/56")),
+            pod_subnet: networking.pod_subnet.unwrap_or(subnets(&pods_v4, &pods_v6)),
             service_subnet: networking.service_subnet.unwrap_or(subnets("10.96.0.0/16", "fd00:10:96::/112")),
             proxy_mode: asked.proxy_mode.clone().or(networking.kube_proxy_mode).unwrap_or("iptables".into()),
             api_port: chosen_port(networking.api_server_port),

@@ -5,7 +5,7 @@ use crate::{
     patches::{self, V1BETA3},
 };
 use ipnet::IpNet;
-use lockstep_episode::{Invalid, Member, member_address};
+use lockstep_episode::{Invalid, Member, limits::MAX_MEMBERS, member_address};
 use lockstep_node_plan::{self as plan, API_PORT, PODS_RESOLV_CONF};
 use lockstep_routing::cluster::member_v6;
 use serde_json::{Value, json};
@@ -13,6 +13,9 @@ use std::{collections::BTreeMap, fmt::Display};
 
 /// It is good only inside the episode. It never expires, so that a node can join at any time.
 const TOKEN: &str = "abcdef.0123456789abcdef";
+
+/// That of a subnet which holds all members.
+const MEMBERS_PREFIX: u8 = 32 - (MAX_MEMBERS + 1).next_power_of_two().ilog2() as u8;
 
 /// As the value of a flag, if there are any.
 fn listed(pairs: &BTreeMap<String, impl Display>) -> Option<String> {
@@ -87,6 +90,9 @@ pub fn configure(
             "mode": layout.proxy_mode,
         }),
     ];
+    if layout.has_ecdsa_keys {
+        documents[0]["featureGates"] = json!({ "PublicKeysECDSA": true });
+    }
     let mut join = json!({
         "apiVersion": V1BETA3,
         "kind": "JoinConfiguration",
@@ -106,6 +112,7 @@ pub fn configure(
         address,
         init: documents,
         join,
+        join_delay_ms: plan::join_delay_ms(index.into()),
         read_only: node.read_only.clone(),
         software: layout.software.clone(),
     })
@@ -148,7 +155,8 @@ impl Networking {
     /// As the first control plane has it, with its patches.
     pub fn of(first: &plan::Node, layout: &Layout) -> Result<Self, Invalid> {
         let text = |key: &str| first.init[0]["networking"][key].as_str().unwrap_or_default();
-        let members = [IpNet::new_assert(member_address(0).into(), 24), IpNet::new_assert(member_v6(0).into(), 64)];
+        let members =
+            [IpNet::new_assert(member_address(0).into(), MEMBERS_PREFIX), IpNet::new_assert(member_v6(0).into(), 64)];
         let members = Vec::from_iter(members[..1 + usize::from(layout.is_dual_stack)].iter().map(IpNet::trunc));
         let subnets = |key: &str| {
             let subnets = text(key).split(',').map(|subnet| subnet.trim().parse().ok()).collect::<Option<Vec<IpNet>>>();
@@ -164,10 +172,17 @@ impl Networking {
                     refusal(format!("`{key}` cannot be {:?}", text(key)), help)
                 })
         };
-        Ok(Self {
-            pod_subnets: subnets("podSubnet")?,
-            service_subnets: subnets("serviceSubnet")?,
-            dns_domain: text("dnsDomain").into(),
-        })
+        let pod_subnets = subnets("podSubnet")?;
+        // A patch may give each node less than the controller manager's /24 and /64.
+        let is_usual = !first.init[0]["controllerManager"].to_string().contains("node-cidr-mask-size");
+        for (subnet, each) in pod_subnets.iter().zip([24u8, 64]).filter(|_| is_usual) {
+            let (room, nodes) =
+                (2usize.saturating_pow(each.saturating_sub(subnet.prefix_len()).into()), layout.nodes.len());
+            if room < nodes {
+                let message = format!("`podSubnet` {subnet} has room for {room} of the {nodes} nodes");
+                return Err(refusal(message, format!("give one that has a /{each} for each")));
+            }
+        }
+        Ok(Self { pod_subnets, service_subnets: subnets("serviceSubnet")?, dns_domain: text("dnsDomain").into() })
     }
 }

@@ -72,6 +72,7 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
         pod_subnets,
         service_subnets,
         dns_domain,
+        has_one_release: nodes.iter().all(|it| (&it.image_name, &it.files) == (&nodes[0].image_name, &nodes[0].files)),
     };
 
     let mut ports = BTreeMap::from_iter(layout.api_port.map(|port| (port, SocketAddrV4::new(cluster.api, API_PORT))));
@@ -156,6 +157,10 @@ fn named_nodes(asked: &Kubernetes, layout: &Layout) -> Result<Vec<Member>, Inval
             zone: asked.zones.iter().cycle().nth(nth).cloned(),
             ..asked.node.clone()
         };
+        if node.role == Role::Worker {
+            member.cpus = asked.worker_cpus.unwrap_or(member.cpus);
+            member.memory_bytes = asked.worker_memory_bytes.unwrap_or(member.memory_bytes);
+        }
         member.start_ns = asked.starts_ns.get(&member.name).copied().unwrap_or(0);
         member.files.extend(node.files.iter().cloned());
         if !has_image {

@@ -99,12 +99,12 @@ fn lay_out_step(step: &InstallStep, test: &Member, tests_files: &Files) -> Resul
         InstallAction::Run(_) => true,
     };
     let (mut machine, mut files, is_kept) =
-        (machine_for(step, test), Files::default(), !may_read_anything || !step.inputs.is_empty());
+        (machine_for(step, test), Files::default(), !may_read_anything || step.inputs.is_some());
     if !is_kept {
         (files, machine.files) = (tests_files.clone(), test.files.clone());
         machine.working_dir = Some(files.add(&step.folder)?);
     }
-    step.inputs.iter().try_for_each(|(_, real)| files.add(real).map(drop))?;
+    step.inputs.iter().flatten().try_for_each(|(_, real)| files.add(real).map(drop))?;
     let shown = |path: &Path| path.strip_prefix(&step.folder).unwrap_or(path).display().to_string();
     let (namespace, waits) = (step.namespace.clone(), step.waits);
     let (title, action) = match &step.action {
@@ -124,7 +124,7 @@ fn lay_out_step(step: &InstallStep, test: &Member, tests_files: &Files) -> Resul
             (format!("run {}", words.join(" ").lines().next().unwrap_or_default()), Action::Run(words.clone()))
         }
     };
-    for (written, real) in &step.inputs {
+    for (written, real) in step.inputs.iter().flatten() {
         files.add_at(&step.folder.join(written).clean(), real)?;
     }
     // Helm follows all links, and kubectl those to files.

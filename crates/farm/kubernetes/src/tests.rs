@@ -337,3 +337,47 @@ fn builds_and_urls_that_cannot_work_are_refused_by_name() {
         assert!(refusal.contains(cause), "{keys}: {refusal}");
     }
 }
+
+#[test]
+fn the_pods_subnet_has_room_for_every_node_or_is_refused() {
+    for (nodes, subnet) in
+        [(3, "10.244.0.0/16"), (256, "10.244.0.0/16"), (257, "10.244.0.0/15"), (1025, "10.240.0.0/13")]
+    {
+        if nodes < MAX_MEMBERS {
+            let (cluster, _) = node(&load(&format!("[kubernetes]\nworkers = {}", nodes - 1)), 0);
+            assert_eq!(cluster.pod_subnets, [subnet.parse().unwrap()]);
+        }
+    }
+    let three =
+        "nodes: [{ role: control-plane }, { role: worker }, { role: worker }]\nnetworking: { podSubnet: 10.50.0.0/23 }";
+    assert!(of_kind_file(three).unwrap_err().message.contains("room for 2 of the 3 nodes"));
+    let smaller = "{ kind: ClusterConfiguration, controllerManager: { extraArgs: { node-cidr-mask-size: \"26\" } } }";
+    of_kind_file(&format!("{three}\nkubeadmConfigPatches: ['{smaller}']")).unwrap();
+}
+
+#[test]
+fn a_command_that_is_said_to_have_no_inputs_sees_no_files_and_is_kept() {
+    let step = |keys| {
+        let episode = load(&format!("{TEST}[kubernetes]\ninstall = [{{ run = ['sleep', '9']{keys} }}]"));
+        let step = &test_of(&episode).0.steps[0];
+        (step.is_kept, step.machine.files.len())
+    };
+    assert_eq!(["", ", inputs = []"].map(step), [(false, 1), (true, 0)]);
+}
+
+#[test]
+fn a_hundred_nodes_join_at_once_and_then_five_a_second() {
+    let episode = load("[kubernetes]\nworkers = 200");
+    assert_eq!([1, 100, 105, 200].map(|index| node(&episode, index).1.join_delay_ms), [0, 0, 1000, 20_000]);
+}
+
+#[test]
+fn workers_can_have_a_size_of_their_own_and_keys_are_rsa_unless_asked() {
+    let episode = load("cores = 4\n[kubernetes]\nworkers = 1\ncpus = 3\nworker_cpus = 1\nworker_memory = '1GiB'");
+    let sizes = Vec::from_iter(episode.members[..2].iter().map(|it| (it.cpus, it.memory_bytes >> 30)));
+    assert_eq!((sizes, episode.cores), (vec![(3, 4), (1, 1)], Some(4)));
+    assert_eq!(node(&episode, 0).1.init[0]["featureGates"], Value::Null);
+    let gates = node(&load("[kubernetes]\nkeys = 'ecdsa'"), 0).1.init[0]["featureGates"].clone();
+    assert_eq!(gates, json!({ "PublicKeysECDSA": true }));
+    assert!(load_with("[kubernetes]\nkeys = 'dsa'", "").unwrap_err().message.contains("`keys` cannot be dsa"));
+}

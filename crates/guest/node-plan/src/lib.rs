@@ -41,6 +41,13 @@ pub const PODS_RESOLV_CONF: &str = "/var/lib/lockstep/resolv.conf";
 pub const BALANCERS_SUBNET: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(198, 18, 0, 0), 15);
 pub const API_PORT: u16 = 6443;
 
+/// How long a node waits for its turn to join, if so many come before it. A stock control plane admits about five a second,
+/// and kubeadm gives up on one that has not answered in four minutes.
+pub fn join_delay_ms(nodes_before: usize) -> u64 {
+    const AT_ONCE: usize = 100;
+    nodes_before.saturating_sub(AT_ONCE) as u64 * 200
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Plan {
@@ -66,6 +73,9 @@ pub struct Cluster {
     pub pod_subnets: Vec<IpNet>,
     pub service_subnets: Vec<IpNet>,
     pub dns_domain: String,
+    /// Whether all nodes have the same programs, so that a worker can take the names of their images from a control plane.
+    #[serde(default)]
+    pub has_one_release: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +86,9 @@ pub struct Node {
     pub init: Vec<Value>,
     /// The document for `kubeadm join`.
     pub join: Value,
+    /// How long after the making of the cluster it is this worker's turn to join.
+    #[serde(default)]
+    pub join_delay_ms: u64,
     /// The files and folders that a kind file mounts so.
     #[serde(default)]
     pub read_only: Vec<String>,

@@ -7,12 +7,13 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use kube::{
-    Api, Client, Config, Resource, ResourceExt,
+    Api, Client, Config, Resource,
     client::ConfigExt,
     config::{KubeConfigOptions, Kubeconfig},
     runtime::{
-        reflector::{self, Store},
-        watcher,
+        WatchStreamExt,
+        reflector::{self, ObjectRef, Store},
+        watcher::{self, Event, watcher},
     },
 };
 use lockstep_node_plan::{API_PORT, Cluster, KUBECONFIG};
@@ -50,21 +51,30 @@ pub struct Watched<K: Resource<DynamicType = ()> + Clone + 'static> {
     changes: watch::Receiver<()>,
 }
 
-impl<K: Resource<DynamicType = ()> + Clone + DeserializeOwned + Debug + Send + Sync + 'static> Watched<K> {
+impl<K: Resource<DynamicType = ()> + Clone + PartialEq + DeserializeOwned + Debug + Send + Sync + 'static> Watched<K> {
     /// Waits for the first list.
     pub async fn new(client: &Client) -> Result<Self> {
-        let ((store, writer), (tell, changes)) = (reflector::store(), watch::channel(()));
-        let events = watcher(Api::<K>::all(client.clone()), watcher::Config::default());
-        let mut events = reflector::reflector(writer, events).boxed();
+        Self::narrowed(client, watcher::Config::default(), |object| object.meta_mut().managed_fields = None).await
+    }
+
+    /// Only the objects that `config` selects, and of each what `trim` leaves. A change to the rest wakes no reader.
+    pub async fn narrowed(client: &Client, config: watcher::Config, trim: fn(&mut K)) -> Result<Self> {
+        let ((store, mut writer), (tell, changes)) = (reflector::store(), watch::channel(()));
+        let (mut events, known) = (watcher(Api::<K>::all(client.clone()), config).modify(trim).boxed(), store.clone());
         let follow = async move {
-            while let Some(event) = events.next().await {
-                match event {
-                    Ok(watcher::Event::Init | watcher::Event::InitApply(_)) => {}
-                    Ok(_) => tell.send_replace(()),
-                    Err(_) => sleep(PAUSE).await,
-                }
-                if tell.is_closed() {
-                    break;
+            while let Some(event) = events.next().await.filter(|_| !tell.is_closed()) {
+                let Ok(event) = event else {
+                    sleep(PAUSE).await;
+                    continue;
+                };
+                let is_news = match &event {
+                    Event::Init | Event::InitApply(_) => false,
+                    Event::Apply(new) => known.get(&ObjectRef::from_obj(new)).is_none_or(|old| *old != *new),
+                    Event::InitDone | Event::Delete(_) => true,
+                };
+                writer.apply_watcher_event(&event);
+                if is_news {
+                    tell.send_replace(());
                 }
             }
         };
@@ -77,7 +87,7 @@ impl<K: Resource<DynamicType = ()> + Clone + DeserializeOwned + Debug + Send + S
     pub fn all(&mut self) -> Vec<Arc<K>> {
         self.changes.mark_unchanged();
         let mut all = self.store.state();
-        all.sort_by_cached_key(|object| (object.namespace(), object.name_any()));
+        all.sort_unstable_by(|a, b| (&a.meta().namespace, &a.meta().name).cmp(&(&b.meta().namespace, &b.meta().name)));
         all
     }
 

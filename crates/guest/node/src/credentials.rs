@@ -1,9 +1,9 @@
 //! How a cluster's secrets get from its control planes to its other members, which kind does with `docker cp`.
 
-use crate::{api::PAUSE, programs};
+use crate::{api::PAUSE, node::images::Notes, programs};
 use anyhow::Result;
 use futures_util::future::join_all;
-use lockstep_node_plan::{Cluster, KUBECONFIG};
+use lockstep_node_plan::{Cluster, KUBECONFIG, Node};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fs, net::Ipv4Addr, path::Path, time::Duration};
 use tokio::{
@@ -22,6 +22,7 @@ const AUTHORITIES: [&str; 8] =
 pub struct Credentials {
     kubeconfig: String,
     authorities: BTreeMap<String, String>,
+    pub release: Notes,
 }
 
 /// What a control plane says of itself.
@@ -36,7 +37,7 @@ impl Credentials {
     fn read() -> Result<Self> {
         let read = |name: &str| Ok((name.to_owned(), fs::read_to_string(Path::new(PKI).join(name))?));
         let authorities = AUTHORITIES.into_iter().map(read).collect::<Result<_>>()?;
-        Ok(Self { kubeconfig: fs::read_to_string(KUBECONFIG)?, authorities })
+        Ok(Self { kubeconfig: fs::read_to_string(KUBECONFIG)?, authorities, release: Notes::read()? })
     }
 
     pub fn write_kubeconfig(&self) -> Result<()> {
@@ -76,14 +77,29 @@ pub async fn ask(control_planes: &[Ipv4Addr]) -> Vec<Option<Answer>> {
     join_all(control_planes.iter().map(async |address| timeout(patience, ask(*address)).await.ok().flatten())).await
 }
 
+async fn try_fetch(cluster: &Cluster) -> Option<Credentials> {
+    ask(&cluster.control_planes).await.into_iter().find_map(|answer| match answer? {
+        Answer::Joined(credentials) => Some(credentials),
+        Answer::Blank => None,
+    })
+}
+
 /// Waits until a control plane has made the cluster.
 pub async fn fetch(cluster: &Cluster) -> Credentials {
     loop {
-        for answer in ask(&cluster.control_planes).await {
-            if let Some(Answer::Joined(credentials)) = answer {
-                return credentials;
-            }
+        match try_fetch(cluster).await {
+            Some(credentials) => return credentials,
+            None => sleep(PAUSE / 4).await,
         }
-        sleep(PAUSE / 4).await;
     }
+}
+
+/// The same for a worker. If it has to wait then so may all others, and each goes on at its own time.
+pub async fn fetch_in_turn(cluster: &Cluster, node: &Node) -> Credentials {
+    if let Some(credentials) = try_fetch(cluster).await {
+        return credentials;
+    }
+    let credentials = fetch(cluster).await;
+    sleep(Duration::from_millis(node.join_delay_ms)).await;
+    credentials
 }

@@ -23,6 +23,14 @@ pub fn pods_of(node: &Node) -> Vec<IpNet> {
     node.spec.iter().flat_map(|spec| spec.pod_cidrs.iter().flatten()).flat_map(|subnet| subnet.parse()).collect()
 }
 
+/// Leaves of a node only what its routes depend on.
+pub fn trim(node: &mut Node) {
+    let Node { metadata, spec, status } = std::mem::take(node);
+    node.metadata.name = metadata.name;
+    node.spec.get_or_insert_default().pod_cidrs = spec.and_then(|spec| spec.pod_cidrs);
+    node.status.get_or_insert_default().addresses = status.and_then(|status| status.addresses);
+}
+
 pub fn to_pods<'a>(nodes: impl Iterator<Item = &'a Node>) -> Table {
     nodes.flat_map(|node| through(node, pods_of(node))).collect()
 }

@@ -46,6 +46,8 @@ pub struct KubernetesTable {
     ip_family: Option<String>,
     /// kube-proxy's mode, "iptables" or "nftables". Default: "iptables".
     proxy_mode: Option<At<String>>,
+    /// The kind of the keys that kubeadm makes, "rsa" or "ecdsa". Default: "rsa", as in kubeadm.
+    keys: Option<String>,
     /// The images that pods use, by their names.
     #[serde(default)]
     images: Vec<At<String>>,
@@ -67,6 +69,10 @@ pub struct KubernetesTable {
     cpus: Option<u16>,
     /// Each node's memory. Default: 4GiB.
     memory: Option<Size>,
+    /// How many CPUs each worker has. Default: `cpus`.
+    worker_cpus: Option<u16>,
+    /// Each worker's memory. Default: `memory`.
+    worker_memory: Option<Size>,
     /// A cap on what each node writes to its disk. Default: 16GiB.
     disk: Option<Size>,
     /// As for a member, on each node.
@@ -106,8 +112,7 @@ struct StepTable {
     /// A program and its arguments.
     run: Option<Vec<String>>,
     /// With `run` or a kustomization, the only files and folders that it sees. Default: what the test sees.
-    #[serde(default)]
-    inputs: Vec<At<PathBuf>>,
+    inputs: Option<Vec<At<PathBuf>>>,
     /// With `apply` or `helm`, the namespace.
     namespace: Option<String>,
     /// With `apply` or `helm`, wait until what it has made is ready. Default: true.
@@ -136,6 +141,7 @@ pub struct Kubernetes {
     pub starts_ns: BTreeMap<String, u64>,
     pub ip_family: Option<String>,
     pub proxy_mode: Option<String>,
+    pub keys: Option<String>,
     pub images: Vec<String>,
     pub builds: Vec<ImageBuild>,
     pub urls: Vec<String>,
@@ -145,6 +151,9 @@ pub struct Kubernetes {
     pub zones: Vec<String>,
     /// What all nodes have in common.
     pub node: Member,
+    /// Where workers differ from that.
+    pub worker_cpus: Option<u16>,
+    pub worker_memory_bytes: Option<u64>,
     /// Without a `[test]`, it has no command and gives no verdict.
     pub test: Member,
     /// Where the test runs.
@@ -168,7 +177,7 @@ pub struct InstallStep {
     /// That of the file which has the step.
     pub folder: PathBuf,
     /// Each as it is written, and its real path.
-    pub inputs: Vec<(PathBuf, PathBuf)>,
+    pub inputs: Option<Vec<(PathBuf, PathBuf)>>,
     pub namespace: Option<String>,
     pub waits: bool,
 }
@@ -244,6 +253,9 @@ impl Reading<'_> {
             system_images: system_images.collect::<Result<_, Problem>>()?,
             starts_ns: table.start.iter().map(|(name, start)| (name.clone(), start.0)).collect(),
             ip_family: table.ip_family.clone(),
+            keys: table.keys.clone(),
+            worker_cpus: table.worker_cpus,
+            worker_memory_bytes: table.worker_memory.map(|size| size.0),
             proxy_mode: table.proxy_mode.as_ref().map(fill).transpose()?,
             images: table.images.iter().map(fill).collect::<Result<_, _>>()?,
             builds: table.build.iter().map(|build| self.build(build)).collect::<Result<_, _>>()?,
@@ -295,7 +307,7 @@ impl Reading<'_> {
             }
         };
         let given = [
-            ("inputs", !step.inputs.is_empty()),
+            ("inputs", step.inputs.is_some()),
             ("namespace", step.namespace.is_some()),
             ("wait", step.wait.is_some()),
             ("name", step.name.is_some()),
@@ -309,7 +321,11 @@ impl Reading<'_> {
         Ok(InstallStep {
             action,
             folder: self.folder(step)?,
-            inputs: step.inputs.iter().map(input).collect::<Result<_, Problem>>()?,
+            inputs: step
+                .inputs
+                .as_ref()
+                .map(|all| all.iter().map(input).collect::<Result<_, Problem>>())
+                .transpose()?,
             namespace: step.namespace.as_ref().map(fill).transpose()?,
             waits: step.wait.unwrap_or(true),
         })

@@ -25,6 +25,7 @@ sandbox_image = "{sandbox_image}"
 disable_apparmor = true
 # Without this, a power loss soon after a pull damages the image for good.
 image_pull_with_sync_fs = true
+containerd.discard_unpacked_layers = true
 cni.bin_dir = "{plugins}"
 registry.config_path = "{MIRRORS}"
 "#

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use k8s_openapi::api::core::v1::Pod;
 use lockstep_node_plan::{Node, SHELL_IMAGE, SYSTEM_LAYER, system_image_path};
 use oci_spec::distribution::Reference;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, fs, io, os::unix::fs::symlink, path::Path};
 use tokio::try_join;
@@ -17,8 +18,29 @@ use tokio::try_join;
 /// Between the documents of a file for kubeadm.
 pub const SEPARATOR: &str = "\n---\n";
 
+const NAMES: &str = "/var/lib/lockstep/images";
+
 /// The names by which this image's kubeadm asks for the cluster's own images.
 pub struct Release(pub Vec<String>);
+
+/// What a node has found out about its release at its first boot, which takes four starts of large programs.
+#[derive(Serialize, Deserialize)]
+pub struct Notes {
+    init_config: String,
+    names: String,
+}
+
+impl Notes {
+    pub fn read() -> Result<Self> {
+        Ok(Self { init_config: fs::read_to_string(INIT_CONFIG)?, names: fs::read_to_string(NAMES)? })
+    }
+
+    /// For another node with the same programs.
+    pub fn adopt(self) -> Result<Release> {
+        programs::write(INIT_CONFIG, self.init_config)?;
+        Ok(Release(self.names.lines().map(str::to_owned).collect()))
+    }
+}
 
 async fn ctr(arguments: &[&str], input: &[u8]) -> Result<String> {
     ask(command("ctr", &["--namespace", "k8s.io"]).args(arguments), input).await
@@ -32,7 +54,7 @@ async fn version_of(program: &str, flag: &str) -> Result<String> {
 }
 
 /// The tag of `etcd` or `coredns`, by which kubeadm knows its version.
-pub async fn tag_of(node: &Node, part: &str) -> Result<String> {
+async fn tag_of(node: &Node, part: &str) -> Result<String> {
     Ok(match node.software.system_images.get(part) {
         Some(name) => name.parse::<Reference>()?.tag().context("it has no tag")?.to_owned(),
         None if part == "etcd" => format!("{}-0", version_of(part, "--version").await?),
@@ -68,7 +90,9 @@ impl Release {
             config["etcd"]["local"]["imageTag"] = etcd.clone().into();
             config["dns"]["imageTag"] = dns.clone().into();
         }
-        Self::asked_by("kubeadm".as_ref(), documents, INIT_CONFIG).await
+        let release = Self::asked_by("kubeadm".as_ref(), documents, INIT_CONFIG).await?;
+        programs::write(NAMES, release.0.join("\n"))?;
+        Ok(release)
     }
 
     /// Writes the documents to `path`, with that kubeadm's version.
@@ -82,7 +106,7 @@ impl Release {
         Ok(Self(names.lines().map(str::to_owned).collect()))
     }
 
-    fn image_of(&self, part: &str) -> Result<&str> {
+    pub fn image_of(&self, part: &str) -> Result<&str> {
         let name = self.0.iter().find(|name| name.contains(&format!("/{part}:")));
         name.map(String::as_str).with_context(|| format!("kubeadm names no image for {part}"))
     }

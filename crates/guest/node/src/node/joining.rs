@@ -1,6 +1,6 @@
 //! Making the cluster, or joining it, also in the place of a machine whose disk was wiped.
 
-use super::{backups::BEFORE_JOINING, images::tag_of, names, read_only, volumes};
+use super::{backups::BEFORE_JOINING, images::Release, names, read_only, volumes};
 use crate::{
     api::{self, PAUSE, unless_done},
     credentials::{self, Answer, Credentials},
@@ -35,13 +35,13 @@ pub async fn forget_all() -> Result<()> {
     Ok(fs::create_dir_all("/etc/kubernetes/manifests")?)
 }
 
-pub async fn join(cluster: &Cluster, node: &Node) -> Result<()> {
+pub async fn join(cluster: &Cluster, node: &Node, release: &Release) -> Result<()> {
     programs::write(JOIN_CONFIG, node.join.to_string())?;
     loop {
         let tried = match cluster.control_planes.iter().position(|address| *address == node.address) {
             None => join_as_worker(cluster, node).await,
             Some(place) => match await_turn(cluster, place).await {
-                None => return make_cluster(cluster, node).await,
+                None => return make_cluster(cluster, release).await,
                 Some((peer, credentials)) => join_as_control_plane(cluster, node, peer, &credentials).await,
             },
         };
@@ -88,11 +88,12 @@ async fn await_turn(cluster: &Cluster, place: usize) -> Option<(Ipv4Addr, Creden
     }
 }
 
-async fn make_cluster(cluster: &Cluster, node: &Node) -> Result<()> {
+async fn make_cluster(cluster: &Cluster, release: &Release) -> Result<()> {
     run(&mut command("kubeadm", &["init", "--config", INIT_CONFIG])).await.context("cannot make the cluster")?;
     programs::write(KUBECONFIG, with_kinds_names(Kubeconfig::read_from("/etc/kubernetes/admin.conf")?, cluster)?)?;
     let client = api::connect(cluster).await?;
-    names::suit_corefile(&client, tag_of(node, "coredns").await?.trim_start_matches('v')).await?;
+    let tag = release.image_of("coredns")?.rsplit(':').next().unwrap_or_default();
+    names::suit_corefile(&client, tag.trim_start_matches('v')).await?;
     volumes::add_class(&client).await
 }
 
@@ -117,7 +118,7 @@ async fn delete_predecessor(cluster: &Cluster, node: &Node, credentials: &Creden
 }
 
 async fn join_as_worker(cluster: &Cluster, node: &Node) -> Result<()> {
-    delete_predecessor(cluster, node, &credentials::fetch(cluster).await).await?;
+    delete_predecessor(cluster, node, &credentials::fetch_in_turn(cluster, node).await).await?;
     run(&mut command("kubeadm", &["join", "--config", JOIN_CONFIG])).await
 }
 
@@ -147,8 +148,7 @@ async fn join_as_control_plane(
         Some(ended) => ended?,
         None => joining.await?,
     }
-    // Both name servers began on the first machine. kubeadm's manual has them spread out so.
-    run(&mut command("kubectl", &["rollout", "restart", "--namespace", "kube-system", "deployment/coredns"])).await
+    names::spread_servers(&api::connect(cluster).await?).await
 }
 
 async fn remove_etcd_member(address: Ipv4Addr, peer: Ipv4Addr) -> Result<()> {

@@ -3,7 +3,7 @@
 mod backups;
 mod balancers;
 mod daemons;
-mod images;
+pub mod images;
 mod joining;
 mod logind;
 mod names;
@@ -16,7 +16,7 @@ mod volumes;
 
 use crate::{
     api::{self, Watched},
-    credentials, programs,
+    credentials, programs, routes,
 };
 use anyhow::{Context, Result};
 use lockstep_node_plan::{Cluster, Node, SYSTEM_LAYER, UPGRADE};
@@ -77,26 +77,31 @@ async fn work(cluster: &Cluster, node: &Node) -> Result<()> {
     if !has_joined() {
         // Neither containerd nor kubeadm flushes what it writes, so nothing of a boot that was cut short can be trusted.
         joining::forget_all().await?;
-        let release = images::Release::of(node).await?;
+    }
+    read_only::protect(node)?;
+    if !has_joined() {
+        let release = match cluster.has_one_release && !is_control_plane(cluster, node) {
+            true => credentials::fetch_in_turn(cluster, node).await.release.adopt()?,
+            false => images::Release::of(node).await?,
+        };
         daemons::configure_containerd(cluster, node, release.sandbox_image()?)?;
         first_boot = Some(release);
     }
-    read_only::protect(node)?;
     let take_part = async {
         if let Some(release) = first_boot {
             daemons::await_containerd().await;
             release.import(node).await?;
             releases::import_all(&release).await?;
-            joining::join(cluster, node).await?;
+            joining::join(cluster, node, &release).await?;
             rustix::fs::sync();
             programs::write(JOINED, "")?;
             rustix::fs::sync();
         }
         let client = api::connect(cluster).await?;
-        let (nodes, pods) = try_join!(Watched::new(&client), Watched::new(&client))?;
+        let nodes = Watched::narrowed(&client, Default::default(), routes::trim).await?;
         try_join!(
             network::follow(node, nodes),
-            policies::enforce(&client, &node.name, pods, new_pods),
+            policies::enforce(&client, &node.name, new_pods),
             volumes::provide(&client, &node.name),
             async { if is_control_plane(cluster, node) { balancers::assign(&client).await } else { Ok(()) } },
         )

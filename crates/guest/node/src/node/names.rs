@@ -2,10 +2,16 @@
 
 use crate::{api::PAUSE, programs};
 use anyhow::{Context, Result};
-use k8s_openapi::api::core::v1::ConfigMap;
-use kube::{Api, Client, api::PostParams};
+use k8s_openapi::api::{
+    apps::v1::Deployment,
+    core::v1::{ConfigMap, Pod},
+};
+use kube::{
+    Api, Client,
+    api::{ListParams, PostParams},
+};
 use lockstep_node_plan::PODS_RESOLV_CONF;
-use std::net::Ipv4Addr;
+use std::{collections::HashSet, net::Ipv4Addr};
 use tokio::{net::UdpSocket, time::timeout};
 
 /// The member's own name server. It answers at once, and only on loopback.
@@ -26,6 +32,17 @@ pub async fn relay(address: Ipv4Addr) -> Result<()> {
         // Whoever asked will ask again.
         let _ = pass_one().await;
     }
+}
+
+/// All of CoreDNS's pods begin on the first machine. kubeadm's manual has them restarted once there is another.
+pub async fn spread_servers(client: &Client) -> Result<()> {
+    let servers = ListParams::default().labels("k8s-app=kube-dns");
+    let pods = Api::<Pod>::namespaced(client.clone(), "kube-system").list(&servers).await?;
+    let staying = pods.iter().filter(|pod| pod.metadata.deletion_timestamp.is_none());
+    if HashSet::<_>::from_iter(staying.filter_map(|pod| pod.spec.as_ref()?.node_name.as_ref())).len() < 2 {
+        Api::<Deployment>::namespaced(client.clone(), "kube-system").restart("coredns").await?;
+    }
+    Ok(())
 }
 
 /// kubeadm turns CoreDNS's cache off for the cluster's names, in words that CoreDNS has known only since 1.10. An earlier one gets no cache.

@@ -6,12 +6,12 @@ use super::{
 };
 use crate::api::{self, PAUSE, Watched};
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, future::OptionFuture, stream};
 use k8s_openapi::api::{
     core::v1::{Namespace, Pod, PodIP},
     networking::v1::NetworkPolicy,
 };
-use kube::{Api, Client, ResourceExt, api::ListParams};
+use kube::{Api, Client, ResourceExt, api::ListParams, runtime::watcher};
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
@@ -19,24 +19,28 @@ use std::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{UnixListener, UnixStream},
-    sync::Mutex,
+    sync::{Mutex, OnceCell},
     time::timeout,
     try_join,
 };
 
 #[derive(Clone)]
-struct Sources {
-    pods: Watched<Pod>,
-    namespaces: Watched<Namespace>,
+struct Sources<'a> {
+    client: &'a Client,
     policies: Watched<NetworkPolicy>,
+    /// Only this node's until the cluster has had a policy, since N nodes that watch all pods cost the square of N.
+    pods: Watched<Pod>,
+    /// None until then.
+    namespaces: Option<Watched<Namespace>>,
+    /// The wider watches, which the first to need them starts.
+    peers: &'a OnceCell<(Watched<Pod>, Watched<Namespace>)>,
 }
 
-#[derive(Default)]
 struct Rules {
     /// The addresses that this node has given its pods, by their uids. A pod's status lags behind.
     addresses: HashMap<String, Vec<String>>,
-    /// The script that was last applied.
-    in_force: Option<String>,
+    /// The script that was last applied. A machine boots with no rules.
+    in_force: String,
 }
 
 fn owned<K: Clone>(all: Vec<Arc<K>>) -> Vec<K> {
@@ -44,8 +48,10 @@ fn owned<K: Clone>(all: Vec<Arc<K>>) -> Vec<K> {
 }
 
 impl Rules {
-    async fn update(&mut self, node: &str, sources: &mut Sources) -> Result<()> {
-        let (pods, namespaces, policies) = (sources.pods.all(), sources.namespaces.all(), sources.policies.all());
+    async fn update(&mut self, node: &str, sources: &mut Sources<'_>) -> Result<()> {
+        let policies = sources.policies().await?;
+        let (pods, namespaces) =
+            (sources.pods.all(), sources.namespaces.as_mut().map(Watched::all).unwrap_or_default());
         self.addresses.retain(|uid, _| pods.iter().any(|pod| pod.metadata.uid.as_ref() == Some(uid)));
         let mut pods = if policies.is_empty() { Vec::new() } else { owned(pods) };
         for pod in &mut pods {
@@ -58,26 +64,37 @@ impl Rules {
             }
         }
         let script = lockstep_netpol::ruleset(node, &pods, &owned(namespaces), &owned(policies));
-        if self.in_force.as_ref() != Some(&script) {
+        if self.in_force != script {
             network::apply_rules(&script).await.context("cannot enforce the network policies")?;
-            self.in_force = Some(script);
+            self.in_force = script;
         }
         Ok(())
     }
 }
 
-impl Sources {
+impl Sources<'_> {
+    /// If there are any, the other watches have all that they may name.
+    async fn policies(&mut self) -> Result<Vec<Arc<NetworkPolicy>>> {
+        let policies = self.policies.all();
+        if self.namespaces.is_none() && (!policies.is_empty() || self.peers.initialized()) {
+            let start = async || try_join!(Watched::new(self.client), Watched::new(self.client));
+            let (pods, namespaces) = self.peers.get_or_try_init(start).await?.clone();
+            (self.pods, self.namespaces) = (pods, Some(namespaces));
+        }
+        Ok(policies)
+    }
+
     async fn changed(&mut self) {
         tokio::select! {
             () = self.pods.changed() => {}
-            () = self.namespaces.changed() => {}
+            Some(()) = OptionFuture::from(self.namespaces.as_mut().map(Watched::changed)) => {}
             () = self.policies.changed() => {}
         }
     }
 
     /// Waits until the watches have a new pod, its namespace, and the policies that the API server has there by now.
-    async fn catch_up(&mut self, client: &Client, node: &str, new: &NewPod) -> Arc<Pod> {
-        let stored = Api::<NetworkPolicy>::namespaced(client.clone(), &new.namespace);
+    async fn catch_up(&mut self, node: &str, new: &NewPod) -> Result<Arc<Pod>> {
+        let stored = Api::<NetworkPolicy>::namespaced(self.client.clone(), &new.namespace);
         let is_there = |namespace: Option<String>| namespace.as_ref() == Some(&new.namespace);
         let is_it = |pod: &Arc<Pod>| {
             let is_here = pod.spec.as_ref().is_some_and(|spec| spec.node_name.as_deref() == Some(node));
@@ -87,11 +104,12 @@ impl Sources {
             // With no API server a pod can only be starting again, and what was last heard must do.
             let stored = timeout(PAUSE, stored.list_metadata(&ListParams::default())).await.ok().and_then(Result::ok);
             let stored = stored.map(|list| BTreeSet::from_iter(list.iter().map(ResourceExt::resource_version)));
-            let policies = self.policies.all().into_iter().filter(|policy| is_there(policy.namespace()));
+            let policies = self.policies().await?.into_iter().filter(|policy| is_there(policy.namespace()));
             let has_policies = stored.is_none_or(|it| it == policies.map(|it| it.resource_version()).collect());
-            let has_namespace = self.namespaces.all().iter().any(|it| it.name_any() == new.namespace);
+            let has_namespace =
+                self.namespaces.as_mut().is_none_or(|it| it.all().iter().any(|it| it.name_any() == new.namespace));
             match self.pods.all().into_iter().find(is_it) {
-                Some(pod) if has_policies && has_namespace => return pod,
+                Some(pod) if has_policies && has_namespace => return Ok(pod),
                 _ => _ = timeout(PAUSE, self.changed()).await,
             }
         }
@@ -99,9 +117,12 @@ impl Sources {
 }
 
 /// `new_pods` is where the CNI plugin calls.
-pub async fn enforce(client: &Client, node: &str, pods: Watched<Pod>, new_pods: UnixListener) -> Result<()> {
-    let (namespaces, policies) = try_join!(Watched::new(client), Watched::new(client))?;
-    let (sources, rules) = (Sources { pods, namespaces, policies }, Mutex::new(Rules::default()));
+pub async fn enforce(client: &Client, node: &str, new_pods: UnixListener) -> Result<()> {
+    let own = watcher::Config::default().fields(&format!("spec.nodeName={node}"));
+    let (pods, policies) = try_join!(Watched::narrowed(client, own, |_| ()), Watched::new(client))?;
+    let rules = Rules { addresses: HashMap::new(), in_force: lockstep_netpol::ruleset(node, &[], &[], &[]) };
+    let (peers, rules) = (&OnceCell::new(), Mutex::new(rules));
+    let sources = Sources { client, policies, pods, namespaces: None, peers };
     let follow = async {
         let mut sources = sources.clone();
         loop {
@@ -113,8 +134,7 @@ pub async fn enforce(client: &Client, node: &str, pods: Watched<Pod>, new_pods: 
         let (mut sources, mut request) = (sources.clone(), Vec::new());
         plugin.read_to_end(&mut request).await?;
         let new: NewPod = serde_json::from_slice(&request)?;
-        let pod =
-            timeout(PAUSE * 15, sources.catch_up(client, node, &new)).await.context("the node has not heard of it")?;
+        let pod = timeout(PAUSE * 15, sources.catch_up(node, &new)).await.context("the node has not heard of it")??;
         images::load_for(&pod).await;
         let mut rules = rules.lock().await;
         rules.addresses.extend(pod.uid().map(|uid| (uid, new.addresses)));

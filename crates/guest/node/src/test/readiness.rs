@@ -5,8 +5,8 @@ use crate::api::{PAUSE, Watched};
 use anyhow::{Result, bail};
 use k8s_openapi::api::core::v1::{Node, Pod, ServiceAccount};
 use kube::{Api, Client, ResourceExt};
-use lockstep_node_plan::Test;
-use std::sync::Arc;
+use lockstep_node_plan::{Test, join_delay_ms};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
 
 pub fn is_ready(node: &Node) -> bool {
@@ -23,12 +23,14 @@ fn serves(pod: &Pod) -> bool {
 fn lacking(test: &Test, nodes: &[Arc<Node>], pods: &[Arc<Pod>]) -> Vec<String> {
     let of_app =
         |app: &'static str| pods.iter().filter(move |pod| pod.labels().get("k8s-app").is_some_and(|it| it == app));
+    let ready = HashSet::<_>::from_iter(nodes.iter().filter(|it| is_ready(it)).flat_map(|it| &it.metadata.name));
+    let proxies = of_app("kube-proxy").filter(|pod| serves(pod));
+    let proxied = HashSet::<_>::from_iter(proxies.filter_map(|pod| pod.spec.as_ref()?.node_name.as_ref()));
     let mut lacking = Vec::new();
     for name in &test.nodes {
-        let is_there = |pod: &Pod| pod.spec.as_ref().is_some_and(|spec| spec.node_name.as_ref() == Some(name));
-        if !nodes.iter().any(|node| node.name_any() == *name && is_ready(node)) {
+        if !ready.contains(name) {
             lacking.push(name.clone());
-        } else if !of_app("kube-proxy").any(|pod| is_there(pod) && serves(pod)) {
+        } else if !proxied.contains(name) {
             lacking.push(format!("the kube-proxy of {name}"));
         }
     }
@@ -47,7 +49,7 @@ pub async fn wait(client: &Client, test: &Test, mut nodes: Watched<Node>, mut po
         }
         if lacking.is_empty() {
             return Ok(());
-        } else if start.elapsed() > PATIENCE {
+        } else if start.elapsed() > PATIENCE + Duration::from_millis(join_delay_ms(test.nodes.len())) {
             bail!("the cluster never got ready: it lacks {}", lacking.join(", "));
         }
         let _ = timeout(PAUSE, pods.changed()).await;
