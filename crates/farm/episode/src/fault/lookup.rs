@@ -13,7 +13,7 @@ use crate::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-/// What a sweep's slow lookups take: from a pause that a caller notices, to just under a resolver's usual timeout.
+/// What a sweep's slow lookups take: from a pause that a client notices, to just under a resolver's usual timeout.
 const DRAWN_DELAY_NS: [u64; 2] = [100_000_000, 4_900_000_000];
 
 /// What becomes of the answers to a member's name lookups, in all its namespaces.
