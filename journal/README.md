@@ -266,3 +266,4 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [The tests that went with etcd](tests-that-went-with-etcd.md)
 - [Whether busy programs replay](busy-replays.md)
 - [Charging memory before it is given, and choosing a victim at the limit](charging-memory.md)
+- [Faults that choose their targets when they come due](aimed-faults.md)

@@ -1087,6 +1087,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [search-passes-branches-with-no-fault](search-passes-branches-with-no-fault.md) | A search counted branches that met no fault as passed | mended |
 | [search-passes-though-a-check-never-ran](search-passes-though-a-check-never-ran.md) | A search passed with no word of a check that never ran | mended |
 | [search-passes-unchecked-history](search-passes-unchecked-history.md) | A search counted unchecked branches as passed | mended |
+| [search-through-the-api-hits-the-registry](search-through-the-api-hits-the-registry.md) | A search that came through the API could hit the registry | mended |
 | [search-with-many-mutes-stalls-the-leader](search-with-many-mutes-stalls-the-leader.md) | A search with many mutes stalled the leader | mended |
 | [searchs-failure-is-new-every-night](searchs-failure-is-new-every-night.md) | A search's failure was new every night | mended |
 | [second-agent-of-one-name-takes-over-at-restart](second-agent-of-one-name-takes-over-at-restart.md) | A second agent of one name took over at a change of leader | mended |

@@ -54,7 +54,9 @@ pub const EXAMPLES: &str = "Examples:
   lockstep fault ID throttle etcd0 by=10
   lockstep fault ID signal node0 kubelet KILL
   lockstep fault ID signal driver writer KILL expected=true
-  lockstep fault ID 'kill = \"etcd0\"'";
+  lockstep fault ID 'kill = \"etcd0\"'
+  lockstep fault ID 'kill = \"majority of etcd\"'
+  lockstep fault ID 'pods = { action = \"delete\", labels = \"app=db\" }'";
 
 /// Rewrites words as a one-line fault. It checks nothing: the farm's parser explains what is wrong with the result.
 pub fn to_line(arguments: &[String]) -> String {
@@ -77,6 +79,11 @@ fn action_to_line(arguments: &[String]) -> String {
     /// No argument of a program can hold this.
     const STAND_IN: &str = "\0";
     let typed = arguments.join(" ");
+    // Labels and names such as "one of db" have spaces and signs, so they come as in a file.
+    let aimed = r#"^\s*(pods|run)\s*=|^\s*\w+\s*=.*["']((one|minority|majority|all) |[\w-]+ of )"#;
+    if Regex::new(aimed).expect("it is valid").is_match(&typed) {
+        return typed;
+    }
     let Some((place, name)) = free_text(arguments, &typed) else { return words_to_line(&typed) };
     let line = words_to_line(&format!("{} {STAND_IN} {}", &typed[..place.start], &typed[place.end..]));
     line.replace(&Value::from(STAND_IN).to_string(), &name)
@@ -285,6 +292,18 @@ mod tests {
             assert_eq!(line(&[fault, &["optional=true"]].concat()), meant);
             let (last, others) = fault.split_last().unwrap();
             assert_eq!(line(&[others, &[&format!("{last}, optional=true")]].concat()), meant);
+        }
+    }
+
+    #[test]
+    fn an_aimed_fault_stays_as_it_was_typed() {
+        for typed in [
+            "kill = 'leader of a, b'",
+            "partition = [['one follower'], ['others']], remove = true",
+            "run = { member = 'a', action = 'compact' }",
+            "pods = { action = 'kill', labels = 'app=db,role!=primary' }",
+        ] {
+            assert_eq!(super::to_line(&[typed.to_owned()]), typed);
         }
     }
 

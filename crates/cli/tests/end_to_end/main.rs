@@ -3,6 +3,7 @@
 
 mod support;
 
+mod aimed_faults;
 mod assertions;
 mod audits;
 mod backups;

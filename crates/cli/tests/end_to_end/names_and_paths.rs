@@ -111,7 +111,7 @@ fn a_search_shrinks_a_cached_address_to_the_one_move() {
     assert!(shrunk.matches("[[fault]]").count() == 1 && shrunk.contains("readdress = \"db\""), "{shrunk}");
 }
 
-fn busy_peers() -> String {
+pub fn busy_peers() -> String {
     script("peer", "busy_peer.py", &["peer0", "peer1", "peer2"]) + "count = 3\nrestart = 'always'\n"
 }
 
@@ -129,7 +129,7 @@ fn faults_that_are_in_force_outlast_a_snapshot() {
 }
 
 /// The names of all actions that a sweep can draw for members.
-fn all_actions() -> Vec<String> {
+pub fn all_actions() -> Vec<String> {
     let schema = serde_json::to_value(lockstep_episode::json_schema()).unwrap();
     let choices = schema["definitions"]["SweepAction"]["oneOf"].as_array().unwrap().iter();
     choices

@@ -13,6 +13,7 @@ mod mute;
 mod outline;
 mod patterns;
 mod prefix;
+mod roles;
 mod seed;
 mod service;
 mod setup;
@@ -21,6 +22,7 @@ mod signal;
 mod stages;
 pub mod suggest;
 mod sweep;
+mod sweep_aim;
 pub mod units;
 mod upgrade;
 mod validate;
@@ -32,10 +34,15 @@ pub use fault::{
     Action, Clock, Condition, Corrupt, Disk, Fault, FaultLine, InForce, Link, Lookup, LookupError, Partition, Protocol,
     Readdress, Reset, Shutdown, Signalling, Throttle, Traffic, Wipe,
 };
+pub use fault::{
+    aimed::{Aimed, CHOSEN, Deed, Group, OTHERS, Quarry},
+    pick::{Pick, Portion},
+    pods::{PodAction, Pods},
+};
 pub use file::{
     ComposeProject, ComposeReader, ComposeServices, FaultError, FileError, GivenTest, ImageBuild, InstallAction,
-    InstallStep, Kubernetes, KubernetesMembers, KubernetesReader, Loader, Programs, included_parts, is_compose_file,
-    is_other_toml, json_schema, load, parse,
+    InstallStep, Kubernetes, KubernetesReader, Loader, Programs, included_parts, is_compose_file, is_other_toml,
+    json_schema, load, parse,
 };
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
@@ -44,6 +51,7 @@ pub use model::{
 pub use mute::{MAX_MUTES, mutes, mutes_assertion, mutes_test};
 pub use patterns::HeldPatterns;
 pub use prefix::PrefixKey;
+pub use roles::{OwnAction, Role};
 pub use seed::{branch_seed, derive_seed, draw_key, repeat_seed, trunk_seed};
 pub use service::{
     Attachment, BRIDGE_NETWORK, FaultClass, HealthCheck, Hook, Mount, Readiness, ResourceLimit, Restart, Service,
@@ -54,5 +62,6 @@ pub use sharing::{NeedlessBoots, Share, SharedPoint, needless_boots, plan_sharin
 pub use signal::Signal;
 pub use stages::Step;
 pub use sweep::{Span, Sweep, SweepAction, time_within};
+pub use sweep_aim::SweepAim;
 pub use upgrade::guess_tables;
 pub use validate::Invalid;

@@ -1,6 +1,8 @@
 //! The resolved episode. It uses only plain serde shapes, so that JSON and binary formats can both carry it.
 
-use crate::{Action, Fault, FaultError, FaultLine, Service, Step, Sweep, branch_seed, limits, trunk_seed};
+use crate::{
+    Action, Fault, FaultError, FaultLine, OwnAction, Role, Service, Step, Sweep, branch_seed, limits, trunk_seed,
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -262,6 +264,15 @@ pub struct Member {
     /// If the episode's times count from set-up, the run is kept for other episodes just before its start and after each step.
     #[serde(default)]
     pub has_stages: bool,
+    /// By name. A fault can aim at whichever member has one when it comes due.
+    #[serde(default)]
+    pub roles: BTreeMap<String, Role>,
+    /// The user's own faults, by name.
+    #[serde(default)]
+    pub actions: BTreeMap<String, OwnAction>,
+    /// It is no part of the system under test, so a sweep or a search hits it only if that names it.
+    #[serde(default)]
+    pub bystander: bool,
 }
 
 fn one_cpu() -> u16 {
@@ -376,6 +387,9 @@ impl Member {
             service: None,
             steps: Vec::new(),
             has_stages: false,
+            roles: BTreeMap::new(),
+            actions: BTreeMap::new(),
+            bystander: false,
         }
     }
 

@@ -266,7 +266,10 @@ impl HealthCheck {
 
 impl Member {
     pub(crate) fn is_spared(&self, kind: SweepAction) -> bool {
-        self.service.as_ref().is_some_and(|service| service.spared.contains(&kind.class()))
+        match kind {
+            SweepAction::Run => self.actions.is_empty(),
+            _ => self.service.as_ref().is_some_and(|service| service.spared.contains(&kind.class())),
+        }
     }
 
     pub fn restart_policy(&self) -> Restart {

@@ -1,6 +1,8 @@
 //! Drawing faults by a sweep's rules, for its own branches and for a search.
 
-use crate::{Action, Corrupt, Episode, Fault, InForce, Invalid, Signal, Signalling, Wipe, fault, limits, units};
+use crate::{
+    Action, Corrupt, Episode, Fault, InForce, Invalid, Signal, Signalling, SweepAim, Wipe, fault, limits, units,
+};
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +60,8 @@ pub struct Sweep {
     /// What faults of a disk are drawn for. Without any, that is the whole disk.
     #[serde(default)]
     pub disk_paths: Vec<String>,
+    #[serde(default)]
+    pub aim: SweepAim,
 }
 
 /// A kind of fault to draw. Those that last are undone later.
@@ -147,6 +151,14 @@ pub enum SweepAction {
     BlackHole,
     /// Make a member's disk read-only.
     ReadOnly,
+    /// Run one of a member's own `actions`, and later its `undo`.
+    Run,
+    /// Delete one of `pods`.
+    Delete,
+    /// Evict one of `pods`.
+    Evict,
+    /// Drain the node of one of `pods`, and uncordon it later.
+    Drain,
 }
 
 /// A fault together with its undoing.
@@ -169,6 +181,28 @@ pub(crate) struct Draw<'a> {
 }
 
 impl Draw<'_> {
+    /// An action that names its members.
+    pub fn plain(self) -> Action {
+        use SweepAction::*;
+        let (kind, member, draw) = (self.kind, self.member, self);
+        match kind {
+            Kill | Restart | Crash | Relaunch | Freeze => fault::outage::draw(draw),
+            Partition | OneWay | Bridge | Port | Refuse | Tcp | Udp => fault::partition::draw(draw),
+            Link | Jitter | Duplicate | Bandwidth | Mtu | BlackHole => fault::link::draw(draw),
+            Disk | Full | Fail | Read | Write | FailReads | Stall | ReadOnly => fault::disk::draw(draw),
+            Wipe => Action::Wipe(self::Wipe { member }),
+            SlowLookup | FailLookup | StaleLookup => fault::lookup::draw(draw),
+            Readdress => Action::Readdress(fault::Readdress { member }),
+            Reset => Action::Reset(fault::Reset { member, port: None }),
+            Corrupt | Cut => fault::corrupt::draw(draw),
+            Shutdown | Reboot => fault::shutdown::draw(draw),
+            Clock | Behind | Drift => fault::clock::draw(draw),
+            Throttle => fault::throttle::draw(draw),
+            Signal => fault::signalling::draw(draw),
+            Run | Delete | Evict | Drain => unreachable!("such a fault is always aimed"),
+        }
+    }
+
     pub fn others(&self) -> Vec<u16> {
         self.sweep.members.iter().copied().filter(|other| *other != self.member).collect()
     }
@@ -191,12 +225,13 @@ impl Draw<'_> {
 }
 
 impl SweepAction {
-    /// The kind that draws such an action, and the members that it hits. An undoing has none.
+    /// The kind that draws such an action, and the members that it is known to hit. An undoing has none.
     pub fn of(action: &Action, latency_ns: u64) -> Option<(Self, Vec<u16>)> {
         let kind = action.drawn_as()?;
         let is_sound = action.condition().is_some() && action.undoing(latency_ns).is_none();
         let hit = match action.plain() {
             Action::Partition(partition) => partition.cut_off(),
+            Action::Aimed(_) => Vec::new(),
             _ => action.members().into_iter().take(1).collect(),
         };
         (!is_sound).then_some((kind, hit))
@@ -280,9 +315,9 @@ impl Span {
 }
 
 impl Sweep {
-    /// Every default, over the members that give no verdict.
+    /// Every default, over the members that give no verdict and are no bystanders.
     pub fn new(episode: &Episode) -> Self {
-        let members = (0..).zip(&episode.members).filter(|(_, member)| !member.verdict);
+        let members = (0..).zip(&episode.members).filter(|(_, member)| !member.verdict && !member.bystander);
         Self {
             actions: vec![SweepAction::Kill, SweepAction::Freeze, SweepAction::Partition],
             members: members.map(|(index, _)| index).collect(),
@@ -302,6 +337,7 @@ impl Sweep {
             ports: Vec::new(),
             paths: Vec::new(),
             disk_paths: Vec::new(),
+            aim: SweepAim::default(),
         }
     }
 
@@ -341,7 +377,9 @@ impl Sweep {
         if self.trunks == Some(0) {
             return refuse("trunks", "`trunks` is zero", "use 1 or more, or remove it");
         }
-        if self.actions.iter().any(|kind| self.members_for(*kind, episode).len() < kind.members_needed()) {
+        let needed = |kind: &SweepAction| if self.aim.pods.is_empty() { kind.members_needed() } else { 0 };
+        let too_few = |kind: &SweepAction| self.members_for(*kind, episode).len() < needed(kind);
+        if self.actions.iter().any(|kind| *kind != SweepAction::Run && too_few(kind)) {
             let help = "list more in `members`, or leave the network's faults out of `actions`";
             return refuse("members", "there are too few members to draw from", help);
         }
@@ -349,13 +387,14 @@ impl Sweep {
         if !self.members.is_sorted_by(|one, next| one < next) || !self.members.iter().all(known) {
             return refuse("members", "a sweep's members are unknown or out of order", "list their indexes, rising");
         }
+        self.check_aim(episode)?;
         if self.by_zone && self.members.iter().all(|member| episode.members[usize::from(*member)].zone.is_none()) {
             return refuse(
                 "by_zone",
                 "none of the sweep's members has a `zone`",
                 "give them some, or remove `by_zone`",
             );
-        } else if self.actions.iter().any(|kind| self.firsts(*kind, episode).len() < kind.members_needed()) {
+        } else if self.actions.iter().any(|kind| self.firsts(*kind, episode).len() < needed(kind)) {
             return refuse(
                 "by_zone",
                 "there are too few zones to draw from",
@@ -465,27 +504,14 @@ impl Sweep {
     ///
     /// If the file or a guest may set the same thing, it is added to that, so that its undoing leaves what it found.
     pub fn action(&self, random: &mut Rand64, member: u16, episode: &Episode) -> Action {
-        use SweepAction::*;
         let kind = self.actions[below(random, self.actions.len())];
         let (members, member) = (self.firsts(kind, episode), self.first_with(member, episode));
         let member = if members.contains(&member) { member } else { members[below(random, members.len())] };
+        if let Some(aimed) = self.aimed(random, kind, member, episode) {
+            return aimed;
+        }
         let narrowed = (members != self.members).then(|| Self { members, ..self.clone() });
-        let draw = Draw { kind, member, sweep: narrowed.as_ref().unwrap_or(self), random };
-        let mut action = match kind {
-            Kill | Restart | Crash | Relaunch | Freeze => fault::outage::draw(draw),
-            Partition | OneWay | Bridge | Port | Refuse | Tcp | Udp => fault::partition::draw(draw),
-            Link | Jitter | Duplicate | Bandwidth | Mtu | BlackHole => fault::link::draw(draw),
-            Disk | Full | Fail | Read | Write | FailReads | Stall | ReadOnly => fault::disk::draw(draw),
-            Wipe => Action::Wipe(self::Wipe { member }),
-            SlowLookup | FailLookup | StaleLookup => fault::lookup::draw(draw),
-            Readdress => Action::Readdress(fault::Readdress { member }),
-            Reset => Action::Reset(fault::Reset { member, port: None }),
-            Corrupt | Cut => fault::corrupt::draw(draw),
-            Shutdown | Reboot => fault::shutdown::draw(draw),
-            Clock | Behind | Drift => fault::clock::draw(draw),
-            Throttle => fault::throttle::draw(draw),
-            Signal => fault::signalling::draw(draw),
-        };
+        let mut action = Draw { kind, member, sweep: narrowed.as_ref().unwrap_or(self), random }.plain();
         if let Action::Partition(partition) = &mut action {
             for side in &mut partition.sides {
                 *side = side.iter().flat_map(|member| self.hit_with(*member, episode)).collect();
@@ -504,6 +530,7 @@ impl Sweep {
     /// Whether the action is of one of its `actions`, and for one of its `processes` or `paths` if it names any.
     pub fn could_draw(&self, action: &Action, latency_ns: u64) -> bool {
         SweepAction::of(action, latency_ns).is_some_and(|(kind, _)| self.actions.contains(&kind))
+            && action.aimed().is_some() == (self.aim != SweepAim::default() || action.name() == "run")
             && !matches!(action, Action::Signal(signalling) if !self.processes.contains(&signalling.process))
             && !matches!(action, Action::Corrupt(corrupt) if !self.paths.contains(&corrupt.path))
             && !matches!(action.plain(), Action::Disk(it) if it.path.as_ref().map_or(!self.disk_paths.is_empty(), |path| !self.disk_paths.contains(path)))

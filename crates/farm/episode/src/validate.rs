@@ -163,6 +163,7 @@ impl Episode {
         // Host names are looked up without regard to case.
         require!(taken.insert(name.to_lowercase()), "name", "two members are named `{name}`", "rename one of them");
         member.check_zone()?;
+        member.check_roles_and_actions()?;
         member.check_rules()?;
         self.check_steps(member)?;
         self.check_within_limit("start", member.start_ns)

@@ -22,9 +22,7 @@ pub use node_image::{DEFAULT_VERSION, build as build_node_image};
 pub use supply::Supplier;
 
 use kind::{Layout, Role};
-use lockstep_episode::{
-    Episode, Invalid, Kubernetes, KubernetesMembers, Member, Step, Sweep, limits::MAX_MEMBERS, member_address,
-};
+use lockstep_episode::{Invalid, Kubernetes, Member, Step, limits::MAX_MEMBERS, member_address};
 use lockstep_node_plan::{self as plan, API_PORT, Action, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
 use lockstep_stand_ins::whole_name;
 use lockstep_suite::{cache, staging};
@@ -36,7 +34,7 @@ const REGISTRY: &str = "registry";
 const SECOND_NS: u64 = 1_000_000_000;
 
 /// The members are the nodes, any balancer, the registry and the test, in that order.
-pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
+pub fn expand(asked: &Kubernetes) -> Result<Vec<Member>, Invalid> {
     let layout = Layout::of(asked)?;
     let nodes = named_nodes(asked, &layout)?;
     let address = |index: usize| member_address(index as u16);
@@ -99,24 +97,12 @@ pub fn expand(asked: &Kubernetes) -> Result<KubernetesMembers, Invalid> {
         (Member::new(REGISTRY, [""; 0]), Plan::Registry(image_names(asked)?)),
         (test, Plan::Test(cluster.clone(), test_plan)),
     ];
-    let outsiders = late.iter().map(|(member, _)| member.name.clone()).collect();
 
     let nodes = nodes.into_iter().zip(plans).map(|(member, node)| (member, Plan::Node(cluster.clone(), node)));
     let members = nodes
         .chain(balancer.map(|member| (member, Plan::Balancer(cluster.clone()))))
-        .chain(late.map(|(member, plan)| (Member { start_ns: booted_ns, ..member }, plan)));
-    Ok(KubernetesMembers { members: members.map(with_plan).collect(), outsiders })
-}
-
-/// A search of a file with no sweep would hit the registry, which is no part of the system under test. So it gets a sweep that does not.
-pub fn give_default_sweep(episode: &mut Episode) {
-    let is_outsider = |member: &Member| matches!(plan_of(member), Some(Plan::Registry(_) | Plan::Test(..)));
-    if episode.sweeps.is_empty() && episode.members.iter().any(is_outsider) {
-        let mut sweep = Sweep::new(episode);
-        sweep.members.retain(|index| !is_outsider(&episode.members[usize::from(*index)]));
-        sweep.keep_possible_actions(episode);
-        episode.sweeps.push(sweep);
-    }
+        .chain(late.map(|(member, plan)| (Member { start_ns: booted_ns, bystander: true, ..member }, plan)));
+    Ok(members.map(with_plan).collect())
 }
 
 fn with_plan((mut member, plan): (Member, Plan)) -> Member {

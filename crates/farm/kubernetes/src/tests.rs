@@ -94,7 +94,8 @@ fn a_search_leaves_the_registry_alone_unless_its_sweep_names_it() {
         [("", vec![0, 1, 2]), ("[[sweep]]\ncount = 1\nactions = ['kill']\nmembers = ['registry']", vec![3])]
     {
         let mut episode = load(&format!("[kubernetes]\nworkers = 2\n{TEST}{sweep}"));
-        give_default_sweep(&mut episode);
+        // As the controller does for a search, whoever has submitted it.
+        episode.sweeps.extend(episode.sweeps.is_empty().then(|| lockstep_episode::Sweep::new(&episode)));
         episode.validate().unwrap();
         assert_eq!(Vec::from_iter(episode.sweeps.into_iter().map(|sweep| sweep.members)), [members]);
     }

@@ -25,6 +25,7 @@ pub fn note<'a>(
             }
             Action::Disk(Disk { path: Some(path), .. }) => (format!("{} {path}", word(kind)), true),
             Action::Partition(_) | Action::Link(_) => (word(kind), !met_no_packet(fault, episode, record)),
+            Action::Aimed(aimed) if !aimed.is_by_chance_alone() => (format!("{} {}", word(kind), aimed.title()), true),
             _ => (word(kind), true),
         };
         for member in members {

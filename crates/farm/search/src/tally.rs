@@ -2,7 +2,7 @@
 
 use crate::{Reach, failure, run::Run};
 use lockstep_api::{ClusterId, Coverage, FailureKind, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
-use lockstep_episode::{Episode, Fault, Span, Sweep, SweepAction};
+use lockstep_episode::{Aimed, Episode, Fault, Span, Sweep, SweepAction};
 use lockstep_record::{Record, signs::shape};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,9 +40,11 @@ impl Tally {
         new.muted.extend(failure::patterns(episode).into_iter().map(|pattern| (pattern, 0)));
         for sweep in sweeps {
             for action in &sweep.actions {
-                let members =
-                    sweep.members_for(*action, episode).into_iter().map(|member| (name(episode, member).to_owned(), 0));
-                new.coverage.faults.entry(word(action)).or_default().extend(members);
+                let mut targets = sweep.titles(*action, episode);
+                if targets.is_empty() {
+                    targets.extend(sweep.members_for(*action, episode).into_iter().map(|it| name(episode, it)));
+                }
+                new.coverage.faults.entry(word(action)).or_default().extend(targets.into_iter().map(|it| (it, 0)));
             }
         }
         new
@@ -88,7 +90,7 @@ impl Tally {
         let fork_ns = run.plan.forks.last().map_or(0, |fork| fork.at_ns);
         let own = run.faults_that_acted(episode, record).filter(|fault| fault.at_ns >= fork_ns);
         for (action, member) in own.flat_map(|fault| hits(episode, &fault)) {
-            *self.coverage.faults.entry(action).or_default().entry(member.to_owned()).or_default() += 1;
+            *self.coverage.faults.entry(action).or_default().entry(member).or_default() += 1;
         }
     }
 
@@ -116,7 +118,7 @@ impl Tally {
         let happened = &run.plan.spans[..run.faults_that_happened()];
         let after = happened.iter().flat_map(Span::starts).flat_map(|fault| hits(episode, &fault));
         let after: BTreeSet<_> =
-            after.map(|(action, member)| format!("{action} of {}", episode.table_of(member))).collect();
+            after.map(|(action, member)| format!("{action} of {}", episode.table_of(&member))).collect();
         let new = NoVerdict {
             cluster: run.cluster,
             is_stored: false,
@@ -161,12 +163,13 @@ impl Tally {
     }
 }
 
-fn name(episode: &Episode, member: u16) -> &str {
-    &episode.members[usize::from(member)].name
+fn name(episode: &Episode, member: u16) -> String {
+    episode.members[usize::from(member)].name.clone()
 }
 
-/// A fault's kind, with each member that it hit.
-fn hits<'a>(episode: &'a Episode, fault: &Fault) -> impl Iterator<Item = (String, &'a str)> + use<'a> {
-    let hit = SweepAction::of(&fault.action, episode.latency_ns).into_iter();
-    hit.flat_map(move |(kind, members)| members.into_iter().map(move |member| (word(kind), name(episode, member))))
+/// A fault's kind, with each member that it hit, or else with what it aimed at.
+fn hits(episode: &Episode, fault: &Fault) -> Vec<(String, String)> {
+    let Some((kind, members)) = SweepAction::of(&fault.action, episode.latency_ns) else { return Vec::new() };
+    let targets = members.into_iter().map(|member| name(episode, member)).chain(fault.action.aimed().map(Aimed::title));
+    targets.map(|target| (word(kind), target)).collect()
 }

@@ -3,7 +3,7 @@
 use crate::{
     Cpu, Date,
     names::{LookupFault, LookupFlaw, Moves, Whereabouts},
-    service::{News, Service},
+    service::{Errand, News, Service},
 };
 use alloc::{boxed::Box, string::String, vec::Vec};
 use lockstep_elf::telltale::Findings;
@@ -137,6 +137,10 @@ pub enum ToGuest<'a> {
     Moved(Moves),
     /// Resets the connections that leave a namespace, and answers with [`FromGuest::Found`].
     Reset { port: Option<u16> },
+    /// It answers with [`News::ErrandEnded`], unless it loses power first.
+    RunErrand(Errand),
+    /// No answer comes after this.
+    KillErrand { id: u32 },
 }
 
 impl ToGuest<'_> {

@@ -138,7 +138,30 @@ pub enum News {
         ends: [u64; 2],
         tail: Vec<u8>,
     },
+    /// With the end of both its streams.
+    ErrandEnded {
+        id: u32,
+        code: i32,
+        output: Vec<u8>,
+    },
+    /// It has printed the line with which it takes a role, or gives that up. The agent sees that, and no kernel says it.
+    Role {
+        role: String,
+        has_it: bool,
+    },
 }
+
+/// A command that the agent runs in a member for a fault.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Errand {
+    pub id: u32,
+    pub command: Vec<String>,
+    pub as_root: bool,
+    /// How much of the end of its output is wanted, up to [`MAX_ERRAND_BYTES`].
+    pub kept_bytes: u32,
+}
+
+pub const MAX_ERRAND_BYTES: usize = 256 << 10;
 
 /// How much of the end of a line that was cut is known.
 pub const CUT_TAIL_BYTES: usize = 16;

@@ -5,6 +5,7 @@
 
 pub mod evidence;
 mod outside;
+pub mod pods;
 
 pub use outside::{BUILDS_PATH, Build, Outside, TRUSTED_PATH, url_path};
 

@@ -53,7 +53,7 @@ pub async fn run() -> Result<()> {
             fault if NODE_FAULTS.contains(&fault) && !hit_nodes.insert(node) => Ok(()),
             fault if NODE_FAULTS.contains(&fault) => fs::write("/run/lockstep/fault", format!("{fault} = {node:?}\n"))
                 .context("the fault was refused: the episode needs `guest_faults = true`, and a notice may say more"),
-            name if name.starts_with(char::is_uppercase) => signal(pod, name).await,
+            name if name.starts_with(char::is_uppercase) => Containers::of(pod).signal(name).await,
             _ => bail!("{action} is no signal in capitals, and none of isolate, rejoin, {}", NODE_FAULTS.join(", ")),
         };
         hit.with_context(|| format!("cannot hit {}", pod.name_any()))?;
@@ -66,37 +66,58 @@ fn node_of(pod: &Pod) -> &str {
     pod.spec.as_ref().and_then(|spec| spec.node_name.as_deref()).unwrap_or_default()
 }
 
-async fn ctr(pod: &Pod, arguments: &[&str]) -> Result<String> {
-    ask(command(EXEC, &[node_of(pod), "ctr", "--namespace", "k8s.io"]).args(arguments), b"").await
+/// The runtime knows a static pod by the digest of its file.
+pub fn runtime_uid(pod: &Pod) -> String {
+    pod.annotations().get("kubernetes.io/config.hash").cloned().or(pod.uid()).unwrap_or_default()
 }
 
-/// The names and process ids of a pod's running tasks of one kind.
-async fn tasks(pod: &Pod, kind: &str) -> Result<Vec<(String, String)>> {
-    // The runtime knows a static pod by the digest of its file.
-    let uid = pod.annotations().get("kubernetes.io/config.hash").cloned().or(pod.uid()).unwrap_or_default();
-    let filter = format!(r#"labels."io.kubernetes.pod.uid"=={uid},labels."io.cri-containerd.kind"=={kind}"#);
-    let (own, all) =
-        (ctr(pod, &["containers", "list", "--quiet", &filter]).await?, ctr(pod, &["tasks", "list"]).await?);
-    let tasks = Vec::from_iter(all.lines().filter_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
-        [name, pid, "RUNNING"] if own.lines().any(|it| it == name) => Some((name.to_owned(), pid.to_owned())),
-        _ => None,
-    }));
-    ensure!(!tasks.is_empty(), "it has no running {kind} on {}", node_of(pod));
-    Ok(tasks)
+/// Those of one pod.
+pub struct Containers {
+    uid: String,
+    /// Its node, unless that is this member.
+    node: Option<String>,
 }
 
-async fn signal(pod: &Pod, name: &str) -> Result<()> {
-    let name = format!("SIG{}", name.trim_start_matches("SIG"));
-    for (task, _) in tasks(pod, "container").await? {
-        ctr(pod, &["tasks", "kill", "--all", "--signal", &name, &task]).await?;
+impl Containers {
+    pub fn here(uid: String) -> Self {
+        Self { uid, node: None }
     }
-    Ok(())
+
+    fn of(pod: &Pod) -> Self {
+        Self { uid: runtime_uid(pod), node: Some(node_of(pod).to_owned()) }
+    }
+
+    async fn ctr(&self, arguments: &[&str]) -> Result<String> {
+        let mut ctr = self.node.as_ref().map_or_else(|| command("ctr", &[]), |node| command(EXEC, &[node, "ctr"]));
+        ask(ctr.args(["--namespace", "k8s.io"]).args(arguments), b"").await
+    }
+
+    /// The names and process ids of its running tasks of one kind.
+    pub async fn tasks(&self, kind: &str) -> Result<Vec<(String, String)>> {
+        let filter = format!(r#"labels."io.kubernetes.pod.uid"=={},labels."io.cri-containerd.kind"=={kind}"#, self.uid);
+        let (own, all) =
+            (self.ctr(&["containers", "list", "--quiet", &filter]).await?, self.ctr(&["tasks", "list"]).await?);
+        let tasks = Vec::from_iter(all.lines().filter_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
+            [name, pid, "RUNNING"] if own.lines().any(|it| it == name) => Some((name.to_owned(), pid.to_owned())),
+            _ => None,
+        }));
+        ensure!(!tasks.is_empty(), "it has no running {kind} on {}", self.node.as_deref().unwrap_or("its node"));
+        Ok(tasks)
+    }
+
+    pub async fn signal(&self, name: &str) -> Result<()> {
+        let name = format!("SIG{}", name.trim_start_matches("SIG"));
+        for (task, _) in self.tasks("container").await? {
+            self.ctr(&["tasks", "kill", "--all", "--signal", &name, &task]).await?;
+        }
+        Ok(())
+    }
 }
 
 async fn set_rules(pod: &Pod, rules: &str) -> Result<()> {
     let has_nodes_network = pod.spec.as_ref().is_some_and(|spec| spec.host_network == Some(true));
     ensure!(!has_nodes_network, "it has its node's network: cut its port with a partition");
-    for (_, pid) in tasks(pod, "sandbox").await? {
+    for (_, pid) in Containers::of(pod).tasks("sandbox").await? {
         ask(&mut command(EXEC, &[node_of(pod), "nsenter", "--net", "--target", &pid, "nft", rules]), b"").await?;
     }
     Ok(())

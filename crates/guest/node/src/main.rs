@@ -9,6 +9,7 @@ mod evidence;
 mod gaps;
 mod hit_pods;
 mod node;
+mod pods;
 mod programs;
 mod registry;
 mod routes;
@@ -58,6 +59,11 @@ async fn run() -> Result<i32> {
         return hit_pods::run().await.map(|()| 0);
     }
     let plan = env::var(PLAN_VARIABLE).context("only a member that a [kubernetes] table has made can run this")?;
+    if let [_, flag, errand] = &words[..]
+        && flag == lockstep_node_plan::pods::FLAG
+    {
+        return pods::run(&serde_json::from_str(&plan)?, serde_json::from_str(errand)?).await.map(|()| 0);
+    }
     match serde_json::from_str(&plan)? {
         Plan::Node(cluster, node) if env::args().nth(1).is_some_and(|flag| flag == FLAG) => {
             evidence::collect(&cluster, &node, env::args().nth(2).context("name a folder")?.as_ref()).await?

@@ -36,6 +36,10 @@ impl World {
         fault @ &Fault { at_ns, ref action, .. }: &Fault,
         source: FaultSource,
     ) -> Option<PowerLoss> {
+        if action.aimed().is_some() {
+            self.aim(fault, source);
+            return None;
+        }
         let member = action.member();
         let (slot, by) = (member.and_then(|member| self.slot_of(member)), Author::of(fault, source));
         if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Shutdown(_))
@@ -236,7 +240,9 @@ impl World {
             | Action::Shutdown(_)
             | Action::Readdress(_)
             | Action::Wipe(_) => Effect::Acted,
-            Action::Partition(_) | Action::Heal | Action::Link(_) => unreachable!("it is no fault of a member"),
+            Action::Aimed(_) | Action::Recover(_) | Action::Partition(_) | Action::Heal | Action::Link(_) => {
+                unreachable!("it is no fault of a member")
+            }
         }
     }
 
@@ -327,7 +333,13 @@ impl World {
             Action::Throttle(Throttle { by, .. }) => {
                 member.inbox.push(at_ns, &ToGuest::Throttle { percent: (by * 100.0) as u64 })
             }
-            Action::Partition(_) | Action::Heal | Action::Link(_) | Action::Add(_) | Action::Remove(_) => {
+            Action::Aimed(_)
+            | Action::Recover(_)
+            | Action::Partition(_)
+            | Action::Heal
+            | Action::Link(_)
+            | Action::Add(_)
+            | Action::Remove(_) => {
                 unreachable!("it is no plain fault of a member")
             }
         }

@@ -55,6 +55,7 @@ impl World {
             + self.members.iter().map(member).sum::<usize>()
             + self.plan.episode.faults.len() * (size_of::<Fault>() + ALLOCATION_BYTES)
             + self.in_force.heap_bytes()
+            + self.aiming.heap_bytes()
             + self.ledger.heap_bytes()
             + self.histories.heap_bytes()
             + self.switch.heap_bytes()

@@ -6,6 +6,7 @@
 
 mod activity;
 mod addresses;
+mod aiming;
 mod assertions;
 mod continuation;
 mod control;
@@ -90,6 +91,8 @@ pub struct World {
     #[serde(default)]
     histories: histories::Histories,
     findings: Findings,
+    #[serde(default)]
+    aiming: aiming::Aiming,
     lineage: Lineage,
     services: services::Services,
     /// Each address of the episode's that a member has left, with the one that it has now.
@@ -121,6 +124,7 @@ impl World {
             moves: BTreeMap::new(),
             histories: Default::default(),
             findings: Findings::new(episode.members.len()),
+            aiming: Default::default(),
             lineage,
             plan: Arc::new(plan),
         };
@@ -176,7 +180,7 @@ impl World {
         [next_fault_ns, self.lineage.next_fork_ns(), self.control.until_ns(), Some(self.next_machine_ns())]
             .into_iter()
             .flatten()
-            .fold(self.plan.episode.limit_ns.min(self.next_service_tick_ns()), u64::min)
+            .fold(self.plan.episode.limit_ns.min(self.next_service_tick_ns()).min(self.aiming.next_tick_ns()), u64::min)
     }
 
     pub fn submit(&mut self, mut asked: Asked) {

@@ -419,6 +419,9 @@ impl World {
     pub(super) fn faults_in_force(&self) -> impl Iterator<Item = (&Action, Origin)> {
         let stops = self.lives.iter().flat_map(|life| &life.stops).map(|stop| (&stop.action, stop.origin));
         let conditions = self.in_force.noted().map(|(action, origin)| (action, *origin));
-        conditions.filter(|(action, _)| action.undoing(self.plan.episode.latency_ns).is_some()).chain(stops)
+        conditions
+            .filter(|(action, _)| action.undoing(self.plan.episode.latency_ns).is_some())
+            .chain(stops)
+            .chain(self.aiming.in_force())
     }
 }

@@ -49,6 +49,9 @@ pub struct Member {
     pub(super) assertion_lines: AssertionLines,
     /// The assertions in the files of a machine that has yet to boot. A continuation may give it other files.
     pub declared: Vec<Assertion>,
+    /// Only if it tells a role by its output.
+    #[serde(default)]
+    pub(super) open_lines: super::aiming::OpenLines,
 }
 
 impl Member {
@@ -71,6 +74,7 @@ impl Member {
             unfinished_faults: UnfinishedFaults::default(),
             assertion_lines: AssertionLines::default(),
             declared: Vec::new(),
+            open_lines: Default::default(),
         }
     }
 
@@ -112,6 +116,7 @@ impl Member {
     fn go_off(&mut self, order: &ToGuest, at_ns: u64) {
         (self.power, self.frozen, self.is_shutting_down, self.untold_grace_ns) = (Power::Off, false, false, None);
         self.assertion_lines.forget_unfinished(None, at_ns);
+        self.open_lines = Default::default();
         self.inbox.release_withheld();
         self.inbox.push(at_ns, order);
     }

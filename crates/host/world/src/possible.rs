@@ -35,6 +35,7 @@ impl World {
             is_branch: _,
             assertions: _,
             histories,
+            aiming,
             relaying: _,
             moves: _,
         } = self;
@@ -57,6 +58,7 @@ impl World {
             ("findings", findings.are_possible(count)),
             ("services", services.are_possible(&plan.episode, now_ns)),
             ("histories", histories.are_possible(count)),
+            ("faults", aiming.is_possible(count)),
             ("forks", lineage.is_possible(count)),
         ];
         checks.into_iter().try_for_each(|(what, holds)| holds.then_some(()).ok_or(what))

@@ -24,7 +24,7 @@ impl World {
         }
     }
 
-    fn tell(&mut self, member: u16, now_ns: u64, message: &ToGuest) {
+    pub(super) fn tell(&mut self, member: u16, now_ns: u64, message: &ToGuest) {
         if let Some(slot) = self.slot_of(member) {
             self.boot_if_due(slot, now_ns);
             self.members[slot].inbox.push(now_ns, message);

@@ -108,7 +108,6 @@ impl Search {
         let Self { file, for_ns, branches, first, out, shared, overrides } = self;
         let plan = async |_: &Destination| {
             let mut episode = load::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
-            lockstep_kubernetes::give_default_sweep(&mut episode);
             episode.branches.retain(|_| episode.sweeps.is_empty());
             let search = SearchSettings { goal: if first { Goal::First } else { Goal::All }, for_ns, branches };
             Ok(Plan { episodes: vec![episode], results: None, search, retry: None })

@@ -32,6 +32,7 @@ impl<Note> InForce<Note> {
             Action::Partition(partition) => partition.replace,
             Action::Remove(removed) => matches!(earlier, Action::Add(added) if added == removed),
             Action::Heal => true,
+            Action::Recover(_) => earlier.aimed() == action.aimed(),
             _ if action.condition().is_some() => !matches!(earlier, Action::Add(_)),
             _ => outage::ends(action, earlier),
         };

@@ -1,5 +1,6 @@
 //! Resolved faults. Each kind has a module here, with its syntax, its checks, and how it is drawn and undone.
 
+pub(crate) mod aimed;
 pub(crate) mod clock;
 pub(crate) mod corrupt;
 pub(crate) mod disk;
@@ -8,6 +9,8 @@ pub(crate) mod link;
 pub(crate) mod lookup;
 pub(crate) mod outage;
 pub(crate) mod partition;
+pub(crate) mod pick;
+pub(crate) mod pods;
 mod readdress;
 mod reset;
 pub(crate) mod shutdown;
@@ -29,7 +32,7 @@ pub use signalling::Signalling;
 pub use throttle::Throttle;
 pub use wipe::Wipe;
 
-use crate::{Invalid, SweepAction, file::Keys, validate::require};
+use crate::{Aimed, Invalid, SweepAction, file::Keys, validate::require};
 use serde::{Deserialize, Serialize};
 
 /// An action at a cluster time.
@@ -124,6 +127,10 @@ pub enum Action {
     Lookup(Lookup),
     Reset(Reset),
     Readdress(Readdress),
+    /// Chooses its targets when it comes due.
+    Aimed(Box<Aimed>),
+    /// Ends such a fault, for the targets that it chose.
+    Recover(Box<Aimed>),
 }
 
 /// A fault of which several can be in force in one place.
@@ -173,6 +180,8 @@ pub(crate) enum Target {
     Lookups(u16),
     /// One path of a disk, by its hash.
     Path(u16, [u8; 16]),
+    /// Only the run knows what. Two such faults clash if they are the same.
+    Aimed,
 }
 
 impl Fault {
@@ -231,6 +240,7 @@ impl Action {
             Self::Lookup(it) => question(it),
             Self::Reset(it) => question(it),
             Self::Readdress(it) => question(it),
+            Self::Aimed(it) | Self::Recover(it) => question(&**it),
             Self::Add(_) | Self::Remove(_) => self.plain().ask(question),
         }
     }
@@ -256,6 +266,7 @@ impl Action {
             Self::Partition(it) => it.sides.iter_mut().flatten().collect(),
             Self::Link(it) => vec![&mut it.from, &mut it.to],
             Self::Heal => Vec::new(),
+            Self::Aimed(it) | Self::Recover(it) => it.members_mut(),
             Self::Add(condition) | Self::Remove(condition) => match condition {
                 Condition::Partition(it) => it.sides.iter_mut().flatten().collect(),
                 Condition::Link(it) => vec![&mut it.from, &mut it.to],
@@ -296,13 +307,13 @@ impl Action {
     }
 
     pub(crate) fn drawn_as(&self) -> Option<SweepAction> {
-        self.ask(|kind| kind.drawn_as()).filter(|_| !matches!(self, Self::Remove(_)))
+        self.ask(|kind| kind.drawn_as()).filter(|_| !matches!(self, Self::Remove(_) | Self::Recover(_)))
     }
 
     pub(crate) fn write(&self, keys: &mut Keys, members: &[String]) {
         self.ask(|kind| kind.write(keys, members));
         keys.set_if(matches!(self, Self::Add(_)), "add", true);
-        keys.set_if(matches!(self, Self::Remove(_)), "remove", true);
+        keys.set_if(matches!(self, Self::Remove(_) | Self::Recover(_)), "remove", true);
     }
 
     /// Checks the action for a cluster of this many members.
@@ -322,7 +333,7 @@ impl Action {
     /// The member that it acts on, unless it acts on the network.
     pub fn member(&self) -> Option<u16> {
         match self.target() {
-            Some(Target::Network | Target::Link(..)) => None,
+            Some(Target::Network | Target::Aimed | Target::Link(..)) => None,
             Some(Target::Disk(member) | Target::Cpu(member) | Target::Running(member) | Target::Drift(member)) => {
                 Some(member)
             }
@@ -396,6 +407,7 @@ impl Action {
     pub fn clashes_with(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Signal(one), Self::Signal(other)) if one.process != other.process => false,
+            _ if self.aimed() != other.aimed() => false,
             _ => self.target().is_some_and(|target| other.target() == Some(target)),
         }
     }
@@ -412,7 +424,8 @@ impl Action {
     pub fn needs_time(&self, end: &Self, latency_ns: u64) -> bool {
         let is_state = matches!(self, Self::Freeze { .. } | Self::Clock(_))
             || matches!(self, Self::Signal(_)) && end.undoes(self, latency_ns)
-            || self.plain().condition().is_some();
+            || self.plain().condition().is_some()
+            || self.aimed().is_some();
         is_state && self.undoing(latency_ns).is_some()
     }
 

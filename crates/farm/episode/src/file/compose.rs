@@ -151,11 +151,24 @@ pub fn adjust(file: &EpisodeFile, services: &mut [Member]) -> Result<(), Problem
     }
     services.iter().try_for_each(check_sysctls).map_err(Problem::at_top)?;
     for (name, table) in &file.service {
-        let ServiceTable { verdict, may_crash, cpus, memory, disk, results, on_failure, follow, spared } = &**table;
+        let ServiceTable {
+            verdict,
+            may_crash,
+            cpus,
+            memory,
+            disk,
+            results,
+            on_failure,
+            follow,
+            roles,
+            actions,
+            spared,
+        } = &**table;
         for member in members_of(name, services).within(table)? {
             spared.iter().try_for_each(|path| spare(member, path)).within(table)?;
             (member.verdict, member.may_crash) = (*verdict, *may_crash);
             (member.results, member.follow) = (results.clone(), follow.clone());
+            (member.roles, member.actions) = (roles.clone(), actions.clone());
             member.on_failure.clone_from(on_failure);
             member.cpus = cpus.unwrap_or(member.cpus);
             member.memory_bytes = memory.map_or(member.memory_bytes, |size| size.0);

@@ -6,15 +6,15 @@ use super::{
     values::At,
 };
 use crate::{
-    Action, Episode, Fault, FaultLine, InForce, Invalid, Member, Readdress, Reset, Wipe,
+    Action, Episode, Fault, FaultLine, Group, InForce, Invalid, Member, Readdress, Reset, Wipe,
     fault::{outage, partition, shutdown},
     suggest,
 };
 use serde::Deserialize;
-use std::collections::BTreeSet;
+use std::{cell::RefCell, collections::BTreeSet};
 
 const ACTIONS: &str = "kill, restart, shutdown, reboot, crash, relaunch, freeze, thaw, partition, heal, link, disk, wipe, \
-    corrupt, clock, throttle, signal, lookup, reset or readdress";
+    corrupt, clock, throttle, signal, lookup, reset, readdress, run or pods";
 /// Parsing takes some 70 times as much memory.
 const MAX_LINE_BYTES: usize = 256 << 10;
 
@@ -36,24 +36,24 @@ pub fn parse_fault(line: &str, members: &[Member]) -> Result<FaultLine, FaultErr
         if table.at.is_some() || table.drawn || table.overlap.is_some() {
             return Err(Problem::new(None, "this fault happens at once", "remove `at`, `drawn` and `overlap`"));
         }
+        if table.lasting.is_some() {
+            return Err(Problem::new(None, "only a file's fault has a `lasting`", "end it with a line of its own"));
+        }
         Ok(FaultLine { actions: Names::of(members).actions(&table)?, optional: table.optional })
     };
     read().map_err(|Problem { message, help, .. }| FaultError(format!("{message}; {help}")))
 }
 
 /// What a name in a fault can stand for.
-pub struct Names {
-    members: Vec<String>,
-    /// Each member's.
-    tables: Vec<String>,
-    zones: Vec<Option<String>>,
+pub struct Names<'a> {
+    pub(super) members: &'a [Member],
+    /// What the table that is being read chooses from, once one of its names has said so.
+    pub(super) group: RefCell<Option<Group>>,
 }
 
-impl Names {
-    pub fn of(members: &[Member]) -> Self {
-        let zones = members.iter().map(|member| member.zone.clone()).collect();
-        let (members, tables) = members.iter().map(|member| (member.name.clone(), member.table.clone())).unzip();
-        Self { members, tables, zones }
+impl<'a> Names<'a> {
+    pub fn of(members: &'a [Member]) -> Self {
+        Self { members, group: RefCell::default() }
     }
 
     /// Resolves a list of faults, none of which may come before `from_ns`, and puts it in time order.
@@ -64,21 +64,30 @@ impl Names {
         from_ns: u64,
         is_typed: bool,
     ) -> Result<Vec<Fault>, Problem> {
-        let mut faults = Vec::new();
+        let (mut faults, mut ends) = (Vec::new(), Vec::new());
         for (nth, table) in tables.iter().enumerate() {
             let untimed = || Invalid::new("at", "the fault has no time", "add a cluster time such as at = \"60s\"");
             let at_ns = table.at.ok_or_else(untimed).within(table)?.0;
             for action in self.actions(table)? {
-                episode.check_fault_count(faults.len() + 1).within(table)?;
+                episode.check_fault_count(faults.len() + ends.len() + 1).within(table)?;
                 let FaultTable { optional, drawn, overlap, .. } = **table;
                 let fault = Fault { optional, drawn, overlap, ..Fault::new(at_ns, action) };
                 episode.check_fault(&fault, from_ns).within(table)?;
                 if is_typed {
                     episode.check_aim(&fault.action).within(table)?;
                 }
+                if let Some(end) = end_of(&fault, table, episode.latency_ns).within(table)? {
+                    episode
+                        .check_fault_count(faults.len() + ends.len() + 2)
+                        .and(episode.check_fault(&end, from_ns))
+                        .within(table)?;
+                    ends.push((end, nth));
+                }
                 faults.push((fault, nth));
             }
         }
+        // One may begin at the time at which another ends.
+        faults.splice(..0, ends);
         faults.sort_by_key(|(fault, _)| fault.at_ns);
         if is_typed && let Some(nth) = first_void(&faults, episode.latency_ns) {
             let message = "this fault would never be in force, since a later one at the same time ends it";
@@ -130,9 +139,11 @@ impl Names {
             .into_iter()
             .chain(partition::read(table, self))
             .chain(shutdown::read(table, self))
+            .chain(self.read_aimed(table))
             .chain(tables);
         match <[Vec<Action>; 1]>::try_from(written.flatten().collect::<Result<Vec<_>, _>>()?) {
             Ok([actions]) => {
+                let actions = self.aim(actions, table)?;
                 actions.iter().try_for_each(|action| action.validate(self.members.len())).within(table)?;
                 actions
                     .into_iter()
@@ -151,25 +162,37 @@ impl Names {
     }
 
     fn one(&self, name: &At<String>) -> Result<u16, Problem> {
-        let index = self.members.iter().position(|member| *member == **name);
+        let index = self.members.iter().position(|member| member.name == **name);
         index.and_then(|index| index.try_into().ok()).ok_or_else(|| {
-            let zones = BTreeSet::from_iter(self.zones.iter().flatten());
-            let help = suggest::choose_from(name, self.members.iter().chain(zones.iter().copied()).map(String::as_str));
+            let others = BTreeSet::from_iter(self.members.iter().flat_map(|it| it.zone.iter().chain(it.roles.keys())));
+            let help = suggest::choose_from(
+                name,
+                self.members.iter().map(|it| &it.name).chain(others.iter().copied()).map(String::as_str),
+            );
             Problem::new(Some(name.span()), format!("there is no member `{}`", **name), help)
         })
     }
 
-    /// A list in which a table's or a zone's name stands for all its members.
+    /// As [`known`](Self::known), but a name such as "leader" gives an index that stands for whoever is chosen.
     pub fn many(&self, names: &[At<String>]) -> Result<Vec<u16>, Problem> {
+        let read = |name| match self.known(std::slice::from_ref(name)) {
+            Err(unknown) => Ok(vec![self.stand_in(name)?.ok_or(unknown)?]),
+            known => known,
+        };
+        Ok(names.iter().map(read).collect::<Result<Vec<_>, Problem>>()?.concat())
+    }
+
+    /// A list in which a table's or a zone's name stands for all its members.
+    pub fn known(&self, names: &[At<String>]) -> Result<Vec<u16>, Problem> {
         let mut members = Vec::new();
         for name in names {
-            let in_table = (0..).zip(&self.tables).filter(|(_, table)| **table == **name).map(|(index, _)| index);
+            let in_table = (0..).zip(self.members).filter(|(_, it)| it.table == **name).map(|(index, _)| index);
             let named = match (self.one(name), Vec::from_iter(in_table)) {
                 (Err(_), in_table) if !in_table.is_empty() => Ok(in_table),
                 (member, _) => member.map(|member| vec![member]),
             };
             let in_zone =
-                (0..).zip(&self.zones).filter(|(_, zone)| zone.as_ref() == Some(name)).map(|(index, _)| index);
+                (0..).zip(self.members).filter(|(_, it)| it.zone.as_ref() == Some(name)).map(|(index, _)| index);
             match (named, Vec::from_iter(in_zone)) {
                 (named, in_zone) if in_zone.is_empty() => members.extend(named?),
                 (Ok(named), in_zone) if named != in_zone => {
@@ -183,10 +206,20 @@ impl Names {
     }
 }
 
+/// The end that a `lasting` gives a fault. A run need not get to it.
+fn end_of(fault: &Fault, table: &FaultTable, latency_ns: u64) -> Result<Option<Fault>, Invalid> {
+    let Some(lasting) = table.lasting else { return Ok(None) };
+    let action = fault.action.undoing(latency_ns).filter(|_| lasting.0 > 0);
+    let action = action.ok_or_else(|| Invalid::new("lasting", "this fault does not last", "remove `lasting`"))?;
+    Ok(Some(Fault { at_ns: fault.at_ns.saturating_add(lasting.0), action, optional: true, ..*fault }))
+}
+
 fn added_or_removed(action: Action, table: &FaultTable) -> Result<Action, Invalid> {
     let key = if table.add { "add" } else { "remove" };
     match (table.add, table.remove, action.condition()) {
+        (false, false, Some(condition)) if table.lasting.is_some() && !table.replace => Ok(Action::Add(condition)),
         (false, false, _) => Ok(action),
+        (false, true, _) if let Some(end @ Action::Recover(_)) = action.undoing(0) => Ok(end),
         (true, false, Some(condition)) => Ok(Action::Add(condition)),
         (false, true, Some(condition)) => Ok(Action::Remove(condition)),
         (true, true, _) => Err(Invalid::new(key, "the fault has both `add` and `remove`", "keep one of them")),

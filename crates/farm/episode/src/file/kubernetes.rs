@@ -189,16 +189,8 @@ pub enum InstallAction {
     Run(Vec<String>),
 }
 
-/// What a cluster comes to.
-pub struct KubernetesMembers {
-    /// They come first in the episode.
-    pub members: Vec<Member>,
-    /// The names of those that stand for what is outside the cluster. A sweep that names no members leaves them alone.
-    pub outsiders: Vec<String>,
-}
-
-/// An error's key is one of `[kubernetes]`.
-pub type KubernetesReader = fn(&Kubernetes) -> Result<KubernetesMembers, Invalid>;
+/// Its members come first in the episode. An error's key is one of `[kubernetes]`.
+pub type KubernetesReader = fn(&Kubernetes) -> Result<Vec<Member>, Invalid>;
 
 pub(super) struct Reading<'a> {
     pub vars: &'a Vars,
@@ -211,7 +203,7 @@ impl Reading<'_> {
         mut self,
         file: &EpisodeFile,
         read: Option<KubernetesReader>,
-    ) -> Result<Option<KubernetesMembers>, Problem> {
+    ) -> Result<Option<Vec<Member>>, Problem> {
         let refuse = |key, message: &str, help: &str| Err(Problem::at_top(Invalid::new(key, message, help)));
         let (table, read) = match (&file.kubernetes, read) {
             (None, _) => return Ok(None),

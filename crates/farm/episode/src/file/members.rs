@@ -57,6 +57,7 @@ pub fn expand<'a>(
                 let fill = |(key, value): (&String, &String)| Ok((key.clone(), vars.fill(value)?));
                 machine.env = table.env.iter().map(fill).collect::<Result<_, Invalid>>()?;
             }
+            member.aiming_words_mut().try_for_each(|word| vars.fill(word).map(|filled| *word = filled))?;
             Ok(member)
         });
         groups.push(Group { table, members: members.collect::<Result<_, Invalid>>().within(table)? });
@@ -132,6 +133,9 @@ pub fn shared_settings(
         strace: table.strace,
         steps,
         has_stages: table.stages,
+        roles: table.roles.clone(),
+        actions: table.actions.clone(),
+        bystander: table.bystander,
     })
 }
 

@@ -1,6 +1,7 @@
 //! Episode files: reading them, saying what is wrong with them, and writing them.
 
 mod advice;
+mod aims;
 mod compose;
 mod error;
 mod faults;
@@ -17,7 +18,7 @@ mod write;
 pub use compose::{ComposeProject, ComposeReader, ComposeServices, is_compose_file};
 pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
-pub use kubernetes::{ImageBuild, InstallAction, InstallStep, Kubernetes, KubernetesMembers, KubernetesReader};
+pub use kubernetes::{ImageBuild, InstallAction, InstallStep, Kubernetes, KubernetesReader};
 pub use members::Programs;
 pub use test::GivenTest;
 pub(crate) use {
@@ -210,7 +211,7 @@ fn resolve(
     compose::adjust(file, &mut services)?;
     compose::give_verdicts(verdicts, &mut services).map_err(Problem::at_top)?;
     let cluster = kubernetes::Reading { vars, sources, measured }.members(file, *kubernetes)?;
-    services.extend(cluster.iter().flat_map(|cluster| cluster.members.clone()));
+    services.extend(cluster.iter().flat_map(Vec::clone));
     let test = kubernetes::Reading { vars, sources, measured }.without_cluster(file, &services, ports)?;
     let fork_at = file.fork_at.or(cluster.as_ref().map(|_| ForkAt::SetupComplete));
     let fork_at = fork_at.or_else(|| test::default_fork_at(file));
@@ -274,11 +275,10 @@ fn resolve(
         episode.check_member(member, &mut taken).within(table)?;
     }
     episode.check_zones().map_err(Problem::at_top)?;
-    let names = Names::of(&episode.members);
+    let members = episode.members.clone();
+    let names = Names::of(&members);
     episode.faults = names.faults(&episode, &file.fault, 0, is_typed)?;
-    let spared = cluster.map(|cluster| cluster.outsiders).unwrap_or_default();
-    episode.sweeps =
-        file.sweep.iter().map(|table| sweep::rules(table, &episode, &names, &spared)).collect::<Result<_, _>>()?;
+    episode.sweeps = file.sweep.iter().map(|table| sweep::rules(table, &episode, &names)).collect::<Result<_, _>>()?;
     episode.branches = branches(file, &episode, &names, is_typed)?;
     episode.default_duration = has_default_duration || file.default_duration;
     if has_default_duration {

@@ -7,18 +7,26 @@ use super::{
     values::{At, Duration},
 };
 use crate::{
-    Action, Branch, Episode, Fault, Invalid, Signal, Signalling, Span, Sweep, SweepAction, limits::BRANCHES_PER_TRUNK,
+    Action, Branch, Episode, Fault, Invalid, Pick, Signal, Signalling, Span, Sweep, SweepAction, SweepAim,
+    limits::BRANCHES_PER_TRUNK,
 };
 use oorandom::Rand64;
 
-/// `spared` has the names of members that it draws no fault for, unless it names them.
-pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names, spared: &[String]) -> Result<Sweep, Problem> {
+pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result<Sweep, Problem> {
     let mut default = Sweep::new(episode);
-    default.members.retain(|index| !spared.contains(&episode.members[usize::from(*index)].name));
+    if !table.pods.is_empty() {
+        if table.members.is_some() {
+            return Err(Invalid::new("members", "the sweep has both `pods` and `members`", "use a sweep for each"))
+                .within(table);
+        }
+        // That member finds the pods.
+        default.members = episode.staged_member().into_iter().map(|index| index as u16).collect();
+        default.actions = Sweep::POD_ACTIONS.into();
+    }
     if episode.members.iter().any(|member| member.service.is_some()) {
         default.keep_possible_actions(episode);
     }
-    let mut members = table.members.as_ref().map_or(Ok(default.members), |members| names.many(members))?;
+    let mut members = table.members.as_ref().map_or(Ok(default.members), |members| names.known(members))?;
     members.sort_unstable();
     members.dedup();
     let range = |range: [Duration; 2]| range.map(|end| end.0);
@@ -27,9 +35,15 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names, spared: &
         (SweepAction::Port, table.ports.len()),
         (SweepAction::Corrupt, table.paths.len()),
         (SweepAction::Cut, table.paths.len()),
+        (SweepAction::Run, members.iter().map(|it| episode.members[usize::from(*it)].actions.len()).sum()),
     ];
     let listed = lists.into_iter().filter(|(_, count)| *count > 0).map(|(action, _)| action);
+    let help = "write one, minority, majority or all, a role, or both as in \"one follower\"";
+    let pick =
+        |text: &String| Pick::read(text).ok_or_else(|| Invalid::new("pick", format!("{text:?} is no pick"), help));
+    let picks = table.pick.iter().flat_map(|picks| &picks.0).map(pick).collect::<Result<_, _>>().within(table)?;
     let sweep = Sweep {
+        aim: SweepAim { picks, pods: table.pods.clone(), namespace: table.namespace.clone() },
         actions: table.actions.clone().unwrap_or(default.actions.into_iter().chain(listed).collect()),
         members,
         grace_ns: table.grace.map(|grace| grace.0),

@@ -5,10 +5,10 @@ use super::kubernetes::KubernetesTable;
 use super::test::TestTable;
 use super::values::{At, Date, Duration, Listed, OneOrMany, Size, Word};
 use crate::{
-    Computing, Protocol, Service, SweepAction,
+    Computing, OwnAction, Protocol, Role, Service, SweepAction,
     fault::{
-        clock::ClockTable, corrupt::CorruptTable, disk::DiskTable, link::LinkTable, lookup::LookupTable,
-        signalling::SignalTable, throttle::ThrottleTable,
+        aimed::RunTable, clock::ClockTable, corrupt::CorruptTable, disk::DiskTable, link::LinkTable,
+        lookup::LookupTable, pods::PodsTable, signalling::SignalTable, throttle::ThrottleTable,
     },
 };
 use schemars::JsonSchema;
@@ -201,6 +201,15 @@ pub struct MemberTable {
     /// Keep the run before its start and after each step, for other episodes. Lockstep writes it for a [kubernetes] table.
     #[serde(default)]
     pub stages: bool,
+    /// How to tell whether it has a role, by the role's name. A fault can name a role in place of a member.
+    #[serde(default)]
+    pub roles: BTreeMap<String, Role>,
+    /// Faults of your own, by name, for `run` and for sweeps.
+    #[serde(default)]
+    pub actions: BTreeMap<String, OwnAction>,
+    /// It is no part of the system under test, so a sweep or a search hits it only if that names it.
+    #[serde(default)]
+    pub bystander: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -225,6 +234,8 @@ pub struct ServiceTable {
     pub results: Vec<String>,
     pub on_failure: Vec<String>,
     pub follow: Vec<String>,
+    pub roles: BTreeMap<String, Role>,
+    pub actions: BTreeMap<String, OwnAction>,
     /// The paths of its mounts of shared volumes that its faults need not act on, such as logs and configuration.
     pub spared: Vec<String>,
 }
@@ -291,6 +302,14 @@ pub struct FaultTable {
     pub throttle: Option<ThrottleTable>,
     /// Signal a member's processes of one name.
     pub signal: Option<SignalTable>,
+    /// Run one of a member's own `actions`.
+    pub run: Option<RunTable>,
+    /// Hit some of the pods that have these labels when the fault comes due.
+    pub pods: Option<PodsTable>,
+    /// End the fault after this long, and leave all others.
+    pub lasting: Option<Duration>,
+    /// It alone decides which of equal members or pods are chosen. Default: the run's seed does.
+    pub seed: Option<u32>,
     /// With `signal`: it may reach a verdict member or a test command, and a command may take 90s to end for it.
     #[serde(default)]
     pub expected: bool,
@@ -299,7 +318,7 @@ pub struct FaultTable {
     /// Lay this `partition`, `link`, `disk`, `throttle` or `lookup` over whatever else is in force, and replace nothing.
     #[serde(default)]
     pub add: bool,
-    /// Take away this very fault, which was added, and leave the others.
+    /// Take away this very fault, which was added or chose its targets, and leave the others.
     #[serde(default)]
     pub remove: bool,
     /// The episode can pass though this fault came too late, or found nothing to act on.
@@ -380,6 +399,13 @@ pub struct SweepTable {
     /// The files or folders that faults of a disk are drawn for, one at a time. Default: the whole disk.
     #[serde(default)]
     pub disk_paths: Vec<String>,
+    /// Whom each fault hits, as chosen when it comes due: "one", "minority", "majority", "all", a role, or both as in "one follower".
+    pub pick: Option<OneOrMany<String>>,
+    /// Labels such as "app=db". The sweep then draws faults for those pods. Default `actions`: delete, evict, kill, freeze, partition and link.
+    #[serde(default)]
+    pub pods: Vec<String>,
+    /// That of `pods`. Default: all namespaces.
+    pub namespace: Option<String>,
     /// Tells drivers when a branch's faults are over, so that they can check and exit. That saves the rest of the run, and
     /// would miss a failure that comes later, so it is off by default. Use it where `explain` shows a long time after
     /// the last fault. See `journal/ending-early.md`.

@@ -105,6 +105,12 @@ impl Keys {
         self.set_if(member.restart != Restart::No, "restart", member.restart.to_string());
         self.set_if(member.strace, "strace", true);
         self.set_if(member.has_stages, "stages", true);
+        self.set_if(member.bystander, "bystander", true);
+        let (roles, actions) = (member.roles.clone(), member.actions.clone());
+        let mut own = Member { roles, actions, ..default };
+        own.aiming_words_mut().for_each(|word| *word = escape(word));
+        self.set_if(!own.roles.is_empty(), "roles", Value::try_from(&own.roles).expect("it is plain data"));
+        self.set_if(!own.actions.is_empty(), "actions", Value::try_from(&own.actions).expect("it is plain data"));
         self.set_some("image_name", member.image_name.clone());
         self.set_some("service", member.service.as_ref().map(|it| Value::try_from(it).expect("it is plain data")));
     }

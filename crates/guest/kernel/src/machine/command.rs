@@ -163,6 +163,7 @@ pub(super) fn crash(relaunch: bool) {
 
 pub(super) fn power_off() {
     FIRST_PROCESS.take();
+    super::errands::power_off();
     next_run();
 }
 

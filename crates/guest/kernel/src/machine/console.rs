@@ -28,18 +28,24 @@ fn open_to(take: impl Fn(&[u8]) + 'static) -> Rc<OpenFile> {
 }
 
 /// The end of some output that is shown only if it is needed.
-#[derive(Clone, Default)]
-pub struct Tail(Rc<RefCell<Vec<u8>>>);
+#[derive(Clone)]
+pub struct Tail(Rc<RefCell<Vec<u8>>>, usize);
 
 impl Tail {
-    const MAX_BYTES: usize = 4 << 10;
+    pub fn of(most_bytes: usize) -> Self {
+        Self(Rc::default(), most_bytes)
+    }
+
+    pub fn take(&self) -> Vec<u8> {
+        self.0.take()
+    }
 
     pub fn open(&self) -> Rc<OpenFile> {
-        let kept = self.0.clone();
+        let Self(kept, most_bytes) = self.clone();
         open_to(move |bytes| {
             let kept = &mut *kept.borrow_mut();
             kept.extend(bytes);
-            kept.drain(..kept.len().saturating_sub(Self::MAX_BYTES));
+            kept.drain(..kept.len().saturating_sub(most_bytes));
         })
     }
 

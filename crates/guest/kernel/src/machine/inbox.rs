@@ -220,6 +220,8 @@ fn obey(message: ToGuest) {
         ToGuest::Absent { member, is_absent } => net::set_absent(member, is_absent),
         ToGuest::ListTests => super::service::list_tests(),
         ToGuest::RunTest { id, name } => super::service::run_test(id, name.to_owned()),
+        ToGuest::RunErrand(errand) => super::errands::run(errand),
+        ToGuest::KillErrand { id } => super::errands::kill(id),
         ToGuest::KillTests => super::service::kill_tests(),
         ToGuest::Relayed { volume, from, bytes } => crate::vfs::shared::hear(volume, from, bytes),
         ToGuest::Signal { process, signal, is_expected } => {

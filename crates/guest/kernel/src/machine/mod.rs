@@ -7,6 +7,7 @@ mod copy;
 pub mod coverage;
 mod delays;
 mod draws;
+mod errands;
 mod fault_lines;
 mod inbox;
 mod init;

@@ -151,7 +151,7 @@ pub(super) fn attend(run: u64) {
     }
     let attendant = sched::spawn(TaskKind::Service, move || {
         while let Some((command, overrides)) = boot.service.post_start.get(HOOKS_DONE.get()) {
-            let output = console::Tail::default();
+            let output = console::Tail::of(4 << 10);
             match run_beside(run, command, overrides.clone(), output.open(), Count::Aside, NEVER) {
                 Some(0) => HOOKS_DONE.update(|count| count + 1),
                 Some(code) if super::signal_faults::explain(code) => _ = wait(run, clock::now() + SECOND_NS, || false),

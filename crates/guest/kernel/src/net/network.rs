@@ -1,5 +1,6 @@
 //! Each namespace's network stack, tied to the others, the agent, the timers and the sockets' waiters.
 
+use super::delay::Delay;
 use crate::{
     entropy, machine,
     prelude::*,
@@ -25,6 +26,7 @@ pub struct Network {
     on: Cell<bool>,
     is_used: Cell<bool>,
     buffered: Buffered,
+    pub(super) delay: Delay,
     this: Weak<Self>,
 }
 
@@ -130,10 +132,17 @@ impl Network {
                     network.with(|stack| stack.run_timers(clock::now()));
                 }
             });
+            let subject = this.clone();
+            let delay = Delay::new(Timer::new(move || {
+                if let Some(network) = subject.upgrade().filter(|network| network.on.get()) {
+                    network.delay.release().into_iter().for_each(|(to, packet)| pass_on(to, packet));
+                    network.with(|_| {});
+                }
+            }));
             NETWORKS.borrow_mut().insert(id, this.clone());
             let (stack, timer_ns, on, this) = (stack.into(), NEVER.into(), true.into(), this.clone());
             let (held, is_used, buffered) = Default::default();
-            Self { id, stack, topology, held, timer, timer_ns, on, is_used, buffered, this }
+            Self { id, stack, topology, held, timer, timer_ns, on, is_used, buffered, delay, this }
         })
     }
 
@@ -161,8 +170,8 @@ impl Network {
         while let Some((to, packet)) = stack.next_packet() {
             match to {
                 _ if !self.on.get() => {}
-                Destination::Member(index) => machine::send_packet(index, &packet),
-                Destination::Namespace(id) => CROSSING.borrow_mut().push_back((id, packet)),
+                _ if self.delay.is_set() && to != Destination::Namespace(self.id) => self.delay.hold(to, packet),
+                _ => pass_on(to, packet),
             }
         }
         self.set_timer(stack.deadline_ns().unwrap_or(NEVER).min(self.timer_ns.get()));
@@ -221,6 +230,14 @@ impl Drop for Network {
             self.topology.borrow_mut().empty_namespace(self.id);
             super::netlink::announce_changes();
         }
+    }
+}
+
+#[inline]
+fn pass_on(to: Destination, packet: Vec<u8>) {
+    match to {
+        Destination::Member(index) => machine::send_packet(index, &packet),
+        Destination::Namespace(id) => CROSSING.borrow_mut().push_back((id, packet)),
     }
 }
 

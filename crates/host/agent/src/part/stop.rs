@@ -53,6 +53,7 @@ impl Stop<'_> {
                 StopReason::Pause | StopReason::Resume { .. } => was_steered = true,
                 _ => {}
             }
+            self.apply_chosen()?;
             match (self.books.stops.settle(part, ticket), miss) {
                 (Some(Waiter::Caller(answer)), Some(why)) => drop(answer.send(Err(Error::Refused(why)))),
                 (waiter, _) => done.extend(waiter),
@@ -63,6 +64,7 @@ impl Stop<'_> {
         }
         self.turns.boot_next_machines(self.books, at_ns)?;
         self.callers.book_stages(self.books);
+        self.apply_chosen()?;
         self.tend_services()?;
         self.callers.note_pause(self.books, at_ns, was_steered);
         self.books.world.close_histories();
@@ -131,6 +133,10 @@ impl Stop<'_> {
         }
         let loss = self.books.world.apply(fault, source);
         loss.map_or(Ok(()), |loss| self.see_to(loss))?;
+        if action.aimed().is_some() {
+            let miss = self.books.world.conclude_fault();
+            return Ok(miss.or(self.apply_chosen()?));
+        }
         let Some(slot) = action.member().and_then(|member| self.books.world.slot_of(member)) else { return Ok(None) };
         let member = &self.books.world.members[slot];
         match action {
@@ -146,6 +152,15 @@ impl Stop<'_> {
             self.books.output.members[slot].console.end_lines(self.at_ns);
         }
         Ok(self.books.world.conclude_fault())
+    }
+
+    /// Applies the plain faults that aimed ones have come to.
+    fn apply_chosen(&mut self) -> Flow<Option<String>> {
+        let mut miss = None;
+        while let Some((fault, source)) = self.books.world.next_chosen(self.at_ns) {
+            miss = miss.or(self.apply(&fault, source)?);
+        }
+        Ok(miss)
     }
 
     fn see_to(&mut self, PowerLoss { slot, reboots }: PowerLoss) -> Flow {

@@ -176,6 +176,15 @@ impl World {
         self.ledger.is_last_open = !matches!(effect, Effect::LeftOut(_));
     }
 
+    /// An aimed fault has come to nothing. `miss` says why, and after a colon what to change.
+    pub(in super::super) fn enter_miss(&mut self, fault: &Fault, by: Author, miss: &str) {
+        self.enter(fault, by, Effect::Acted);
+        if let Some(entry) = self.ledger.entries.last_mut().filter(|_| self.ledger.is_last_open) {
+            entry.miss = Some(format!("{DID_NOTHING} {miss}"));
+        }
+        self.note_idle(fault, miss.rsplit_once(": ").map_or(miss, |(why, _advice)| why));
+    }
+
     /// Whether a fault that found its member down comes for all of that zone at once, and finds another member up.
     fn hits_rest_of_zone(&self, Fault { at_ns, action, drawn, .. }: &Fault, effect: &Effect) -> bool {
         let was_down = matches!((effect, action), (Effect::Moot(_), _) | (Effect::Idle(_), Action::Shutdown(_)));

@@ -27,6 +27,7 @@ impl World {
         self.debt_of_forks(done_ns)
             .into_iter()
             .chain(self.debts_of_late_faults(done_ns))
+            .chain(self.debt_of_aiming(done_ns))
             .chain(starts)
             .chain(tests.filter(|_| self.waiver_of_format().is_none()))
             .collect()
@@ -69,6 +70,14 @@ impl World {
             false => "make the run longer, or give the fault `optional = true`",
         };
         Some(self.came_before(&what, advice, *drawn))
+    }
+
+    fn debt_of_aiming(&self, done_ns: u64) -> Option<Claim> {
+        let undecided = self.aiming.undecided(done_ns).filter(|fault| !fault.optional);
+        let Fault { action, at_ns, drawn, .. } = undecided.min_by_key(|fault| fault.drawn)?;
+        let (line, at) = (action.to_line(&self.plan.names), format_duration(*at_ns));
+        let reason = format!("the verdict came before the fault `{line}` at {at} had acted: make the run longer");
+        Some(debt(cause_of(*drawn, Cause::MissedFault), reason))
     }
 
     fn debt_of_start(&self, member: u16, done_ns: u64) -> Option<Claim> {

@@ -93,6 +93,7 @@ impl World {
         } else if !self.services.are_used()
             && !self.is_in_step(self.members[slot].record.index)
             && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_) | News::Cut { .. })
+            && !matches!(news, News::ErrandEnded { .. } | News::Role { .. })
         {
             return Vec::new();
         }
@@ -123,6 +124,8 @@ impl World {
                     self.order(other, now_ns, &ToGuest::Cut { ends, tail });
                 }
             }
+            News::ErrandEnded { id, code, ref output } => self.hear_errand(member, id, code, output),
+            News::Role { ref role, has_it } => self.hear_role(member, restarts, role, has_it),
             _ if !self.services.are_used() => {}
             News::LinkChanged(ref link) => self.note_changed_link(member, link),
             News::SetupComplete => self.complete_setup(now_ns),

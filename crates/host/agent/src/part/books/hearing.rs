@@ -72,11 +72,13 @@ impl Books {
                 if self.output.members[slot].console.print(at_ns, stream_of(stream), bytes).is_err() {
                     cut_off(member, at_ns, "output");
                 }
+                self.tell_of_roles(slot, at_ns, Some(stream), bytes);
             }
             FromGuest::Line { at_ns, bytes } => {
                 if self.output.members[slot].console.print_line(at_ns, bytes).is_err() {
                     cut_off(member, at_ns, "output");
                 }
+                self.tell_of_roles(slot, at_ns, None, bytes);
             }
             FromGuest::Trace { at_ns, line } => {
                 if self.output.members[slot].console.trace(at_ns, line).is_err() {
@@ -111,6 +113,7 @@ impl Books {
                 if let Some(reason) = self.world.exited(slot, code, at_ns, by_fault) {
                     self.ask_for_guest(slot, at_ns, reason, None);
                 }
+                self.world.end_roles(slot).into_iter().for_each(|news| self.spread_news(slot, at_ns, news));
                 self.spread_news(slot, at_ns, News::Exited { code, by_fault });
             }
             FromGuest::News { at_ns, news } => self.spread_news(slot, at_ns, news),
@@ -214,6 +217,12 @@ impl Books {
     fn spread_news(&mut self, slot: usize, at_ns: u64, news: News) {
         for reason in self.world.spread_news(slot, at_ns, news) {
             self.ask_for_guest(slot, at_ns, reason, None);
+        }
+    }
+
+    fn tell_of_roles(&mut self, slot: usize, at_ns: u64, stream: Option<lockstep_device::Stream>, bytes: &[u8]) {
+        for news in self.world.hear_output(slot, stream, bytes) {
+            self.spread_news(slot, at_ns, news);
         }
     }
 

@@ -3,7 +3,7 @@
 use lockstep_device::{
     FromGuest, decode,
     layout::{MAX_CHUNK_BYTES, MAX_FAULT_BYTES, MAX_PACKET_BYTES, MAX_RELAY_BYTES, MAX_RESULT_PATH_BYTES},
-    service::{CUT_TAIL_BYTES, News},
+    service::{CUT_TAIL_BYTES, MAX_ERRAND_BYTES, News},
 };
 use lockstep_record::{MemberRecord, MissingFile};
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -31,6 +31,8 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         }
         FromGuest::News { news: News::Resumed(ref name), .. } => (name.len(), MAX_TEXT_BYTES),
         FromGuest::News { news: News::Cut { ref tail, .. }, .. } => (tail.len(), CUT_TAIL_BYTES),
+        FromGuest::News { news: News::ErrandEnded { ref output, .. }, .. } => (output.len(), MAX_ERRAND_BYTES),
+        FromGuest::News { news: News::Role { .. }, .. } => return None,
         FromGuest::Fault { line, .. } => (line.len(), MAX_FAULT_BYTES),
         FromGuest::ForPeer { bytes, .. } => (bytes.len(), MAX_FAULT_BYTES),
         FromGuest::ChannelFile { path, .. } => (path.len(), MAX_RESULT_PATH_BYTES),

@@ -1,0 +1,50 @@
+//! Choosing some of a group of members.
+
+use super::{super::World, Hunt, Miss, Step, Strike};
+use lockstep_episode::{Deed, Group};
+
+impl World {
+    pub(super) fn strike_members(&self, hunt: &Hunt, group: &Group, deed: &Deed, now_ns: u64) -> Result<Strike, Miss> {
+        let mut candidates = group.among.clone();
+        if let Some(role) = &group.pick.role {
+            candidates.retain(|member| self.has_role(hunt, group, *member, role));
+        }
+        let chosen = group.pick.portion.choose(&candidates, |member| self.is_up(*member, now_ns), hunt.seed);
+        let (chosen, mut strike) = (Vec::from_iter(chosen.into_iter().copied()), Strike::default());
+        match (&group.pick.role, &chosen[..]) {
+            (None, []) => return Err("none of its members was up: check its time".into()),
+            (Some(role), []) if !candidates.is_empty() && group.pick.portion.of(candidates.len()) == 0 => {
+                return Err(format!("too few members had the role `{role}` for a minority: check its time"));
+            }
+            (Some(role), []) => {
+                let failure = self.failures(hunt).next().map(|(_, why)| format!("; {why}")).unwrap_or_default();
+                return Err(format!(
+                    "no member that was up had the role `{role}`{failure}: check the role and the time"
+                ));
+            }
+            _ => {}
+        }
+        match deed {
+            Deed::Fault(action) => strike.add_faults(group.fill(action, &chosen), self.plan.episode.latency_ns),
+            Deed::Run { name, .. } => {
+                for member in chosen {
+                    let spec = &self.plan.episode.members[usize::from(member)];
+                    let lack = || format!("{} has no action `{name}`: add it to its `actions`", spec.name);
+                    let own = spec.actions.get(name).ok_or_else(lack)?;
+                    let errand = |verb, command: &[String]| Step::Errand {
+                        member,
+                        command: command.to_vec(),
+                        what: format!("{verb} `{name}`"),
+                    };
+                    strike.titles.push((format!("run {name} in {}", spec.name), member));
+                    strike.steps.push(errand("run", &own.run));
+                    strike.undoings.extend((!own.undo.is_empty()).then(|| errand("undo", &own.undo)));
+                }
+            }
+        }
+        match strike.steps.is_empty() {
+            true => Err("no member was left on the other side: choose fewer".into()),
+            false => Ok(strike),
+        }
+    }
+}
