@@ -36,8 +36,8 @@ MIX = [
 ]
 PROFILE = REPOSITORY / "crates/guest/kernel-image/kernel.profdata"
 KERNEL = REPOSITORY / "target/kernel/x86_64-unknown-linux-gnu/guest/lockstep-guest"
-# The counters are the first of the kernel's statics, which are at `lockstep_device::layout::ARENA_OFFSET`.
-COUNTERS_OFFSET = 1 << 24
+# The counters are the first of the kernel's statics, which follow the scheduler's stack at `layout::ARENA_OFFSET`.
+COUNTERS_OFFSET = (1 << 24) + (256 << 10)
 # Each episode's counts are scaled to this sum, so that a long one does not drown the others.
 WEIGHT = 10**9
 # LLVM's record of a function: its name's hash, its shape's hash, the distance to its counters, and their number.

@@ -86,15 +86,13 @@ fn adopt(descriptors: &[OwnedFd; FORK_FDS.len()]) -> Result<()> {
     net::send(fixed_fd(CONTROL_FD), &[HAS_JOINED], SendFlags::NOSIGNAL).map(drop)
 }
 
-/// Maps the statics, the heap, the device and the warp page from their files.
+/// Maps the arena, the device and the warp page from their files.
 ///
 /// # Safety
 /// The memory file must hold what the statics and the heap hold now.
 pub(crate) unsafe fn map_shared_regions() -> Result<()> {
-    let statics = layout::statics();
     let regions = [
-        (statics.start, statics.len(), MEMORY_FD, ARENA_OFFSET),
-        (layout::HEAP, layout::HEAP_BYTES, MEMORY_FD, layout::HEAP_OFFSET),
+        (layout::ARENA, layout::ARENA_BYTES, MEMORY_FD, ARENA_OFFSET),
         (layout::DEVICE, size_of::<Device>(), MEMORY_FD, 0),
         (layout::WARP_PAGE, size_of::<ClusterPage>(), WARP_PAGE_FD, 0),
     ];

@@ -1,7 +1,13 @@
 //! The kernel's allocator. A turn finds the caches cold, so a small block that is freed is the next to be handed out,
-//! with no look at its neighbours.
+//! with no look at its neighbours. Blocks of up to a page lie together, apart from stacks and buffers, so that a few
+//! [huge pages](crate::huge_pages) hold them all.
 
-use crate::{Global, HostError, host::Result};
+use crate::{
+    Global, HostError,
+    host::Result,
+    huge_pages,
+    layout::{PAGE, SMALL_BLOCKS_END},
+};
 use core::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
@@ -23,26 +29,39 @@ struct Spare {
     count: usize,
 }
 
+type Zone = Talck<AssumeUnlockable, ErrOnOom>;
+
 #[repr(C, align(64))]
 pub(crate) struct Heap {
     spare: Global<[Cell<Spare>; SIZES]>,
-    rest: Talck<AssumeUnlockable, ErrOnOom>,
-    /// What `rest` has given out.
+    /// For blocks of up to a page, while it has room.
+    dense: Zone,
+    rest: Zone,
+    /// What those two have given out.
     pub(crate) used_bytes: Global<Cell<usize>>,
 }
 
 impl Heap {
     pub(crate) const fn empty() -> Self {
         let spare = [const { Cell::new(Spare { first: ptr::null_mut(), count: 0 }) }; SIZES];
-        Self { spare: Global::new(spare), rest: Talc::new(ErrOnOom).lock(), used_bytes: Global::new(Cell::new(0)) }
+        let (dense, rest) = (Talc::new(ErrOnOom).lock(), Talc::new(ErrOnOom).lock());
+        Self { spare: Global::new(spare), dense, rest, used_bytes: Global::new(Cell::new(0)) }
     }
 
     /// # Safety
-    /// The memory must be writable, and have no other use from now on.
-    pub(crate) unsafe fn claim(&self, memory: Range<usize>) -> Result<()> {
-        // SAFETY: as the caller promises.
-        let claimed = unsafe { self.rest.lock().claim(Span::from_base_size(memory.start as *mut u8, memory.len())) };
-        claimed.map(drop).map_err(|()| HostError::NOMEM)
+    /// The memory must be writable, and have no other use from now on. The two parts must meet at [`SMALL_BLOCKS_END`].
+    pub(crate) unsafe fn claim(&self, dense: Range<usize>, rest: Range<usize>) -> Result<()> {
+        for (zone, memory) in [(&self.dense, dense), (&self.rest, rest)] {
+            // SAFETY: as the caller promises.
+            let claimed = unsafe { zone.lock().claim(Span::from_base_size(memory.start as *mut u8, memory.len())) };
+            claimed.map_err(|()| HostError::NOMEM)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn zone_of(&self, block: *mut u8) -> &Zone {
+        if block.addr() < SMALL_BLOCKS_END { &self.dense } else { &self.rest }
     }
 
     /// The list for a block that is small.
@@ -68,19 +87,23 @@ impl Heap {
 
     #[inline(never)]
     unsafe fn alloc_afresh(&self, layout: Layout) -> *mut u8 {
+        let layout = self.widened(layout);
         // SAFETY: as in `alloc`.
-        self.count(unsafe { self.rest.alloc(self.widened(layout)) }, 0, self.widened(layout).size())
+        let take_from = |zone: &Zone| Some(unsafe { zone.alloc(layout) }).filter(|block| !block.is_null());
+        let dense = (layout.size() <= PAGE).then(|| take_from(&self.dense)).flatten();
+        dense.inspect(|block| huge_pages::note_used(block.addr()));
+        self.count(dense.or_else(|| take_from(&self.rest)).unwrap_or_default(), 0, layout.size())
     }
 
     #[inline(never)]
     unsafe fn give_back(&self, block: *mut u8, layout: Layout) {
         self.count(block, self.widened(layout).size(), 0);
         // SAFETY: as in `dealloc`.
-        unsafe { self.rest.dealloc(block, self.widened(layout)) }
+        unsafe { self.zone_of(block).dealloc(block, self.widened(layout)) }
     }
 }
 
-// SAFETY: `rest` gives out and takes back every block with its widened layout, which is at least the one asked for. All
+// SAFETY: the zone that a block lies in gives it out and takes it back with its widened layout, which is at least the one asked for. All
 // blocks of a list have the same one, with room for a `Spare`, and a block is on a list only while nobody has it.
 unsafe impl GlobalAlloc for Heap {
     #[inline]
@@ -108,11 +131,11 @@ unsafe impl GlobalAlloc for Heap {
 
     #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        // SAFETY: the caller got the block for this layout, and promises that the new one is valid. A block that is not
-        // small has just its own layout.
+        // SAFETY: the caller got the block for this layout, and promises that the new one is valid. A block of over
+        // a page is from `rest`, and has just its own layout.
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
-            if self.spare_for(layout).or(self.spare_for(new_layout)).is_none() {
+            if layout.size().min(new_size) > PAGE {
                 return self.count(self.rest.realloc(block, layout, new_size), layout.size(), new_size);
             }
             let new_block = self.alloc(new_layout);

@@ -21,12 +21,14 @@ pub(crate) const STEP_PAGE: usize = HOME_STACK_TOP;
 pub(crate) const DEVICE: usize = PRIVATE + (512 << 10);
 pub(crate) const WARP_PAGE: usize = PRIVATE + (4 << 20);
 const _: () = assert!(STEP_PAGE < DEVICE && DEVICE + size_of::<lockstep_device::Device>() <= WARP_PAGE);
-const _: () = assert!(WARP_PAGE + size_of::<lockstep_device::ClusterPage>() <= HEAP);
-pub(crate) const HEAP: usize = IMAGE + (32 << 20);
-pub(crate) const HEAP_BYTES: usize = 16 << 30;
-
-/// The heap's place in the memory file, after the statics.
-pub(crate) const HEAP_OFFSET: u64 = lockstep_device::layout::ARENA_OFFSET + (16 << 20);
+const _: () = assert!(WARP_PAGE + size_of::<lockstep_device::ClusterPage>() <= ARENA);
+/// What a member's processes share: the scheduler's stack, the statics, small blocks, and the rest of the heap, in that order.
+pub(crate) const ARENA: usize = IMAGE + (32 << 20);
+pub(crate) const ARENA_BYTES: usize = 16 << 30;
+/// The scheduler's stack ends here. `link.ld` and `benches/train.py` repeat it.
+pub(crate) const STATICS: usize = ARENA + (256 << 10);
+/// Up to here the arena is densely used, and so may be [in huge pages](crate::huge_pages).
+pub(crate) const SMALL_BLOCKS_END: usize = ARENA + (32 << 20);
 
 unsafe extern "C" {
     safe static __text_end: [u8; 0];

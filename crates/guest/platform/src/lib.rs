@@ -25,6 +25,7 @@ mod global;
 #[cfg(feature = "runtime")]
 mod heap;
 mod host;
+pub mod huge_pages;
 pub mod layout;
 pub mod map;
 pub mod meter;

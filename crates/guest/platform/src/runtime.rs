@@ -17,8 +17,6 @@ use lockstep_device::{
     layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD},
 };
 
-/// The scheduler's stack is the first part of the heap's mapping.
-const MAIN_STACK_BYTES: usize = 256 << 10;
 const HOST_USER_END: usize = 0x7fff_ffff_f000;
 
 #[global_allocator]
@@ -52,7 +50,7 @@ unsafe extern "C" fn _start() -> ! {
         "movabs rsp, {stack}",
         "call {main}",
         prepare = sym prepare,
-        stack = const layout::HEAP + MAIN_STACK_BYTES,
+        stack = const layout::STATICS,
         main = sym main,
     )
 }
@@ -68,7 +66,7 @@ extern "C" fn prepare() {
         let (access, flags) = (PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED);
         let private_bytes = layout::HOME_STACK_TOP - layout::PRIVATE;
         // SAFETY: nothing is mapped at these addresses yet but the statics, which are first saved to
-        // the file that replaces them, unless it has a saved kernel's. The heap is claimed once, and leaves out the main stack.
+        // the file that replaces them, unless it has a saved kernel's. The heap is claimed once, and leaves out the main stack and the statics.
         unsafe {
             host::call(__NR_mmap, [layout::PRIVATE, private_bytes, access as usize, flags as usize, usize::MAX])?;
             let runnable = (access | PROT_EXEC) as usize;
@@ -76,9 +74,13 @@ extern "C" fn prepare() {
             if is_saved {
                 copy::map_shared_regions()?;
             } else {
-                host::call(__NR_pwrite64, [MEMORY_FD as usize, statics.start, statics.len(), ARENA_OFFSET as usize])?;
+                let offset = ARENA_OFFSET as usize + (statics.start - layout::ARENA);
+                host::call(__NR_pwrite64, [MEMORY_FD as usize, statics.start, statics.len(), offset])?;
                 copy::map_shared_regions()?;
-                HEAP.claim(layout::HEAP + MAIN_STACK_BYTES..layout::HEAP + layout::HEAP_BYTES)?;
+                HEAP.claim(
+                    statics.end..layout::SMALL_BLOCKS_END,
+                    layout::SMALL_BLOCKS_END..layout::ARENA + layout::ARENA_BYTES,
+                )?;
             }
         }
         counter::set_mode(PR_TSC_SIGSEGV);
@@ -102,7 +104,7 @@ extern "C" fn main() -> ! {
 extern "C" fn drop_hosts_mappings() {
     // The host's stack and vDSO go, with the host's time in them. A host that has
     // sealed its vDSO refuses, and there the trap on `rdtsc` keeps it useless.
-    let above = layout::HEAP + layout::HEAP_BYTES;
+    let above = layout::ARENA + layout::ARENA_BYTES;
     for (start, end) in [(0, layout::GUEST_END), (above, HOST_USER_END)] {
         // SAFETY: the kernel has left that stack, and has nothing else in these ranges.
         let _ = unsafe { host::call(__NR_munmap, [start, end - start]) };

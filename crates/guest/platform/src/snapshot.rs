@@ -7,10 +7,10 @@ use crate::{
     user::{Sink, Source},
 };
 use linux_raw_sys::general::{__NR_pread64, __NR_pwrite64};
-use lockstep_device::layout::{MEMORY_FD, SAVED_PAGES_OFFSET, SHARED_MEMORY_OFFSET};
+use lockstep_device::layout::{ARENA_OFFSET, MEMORY_FD, SAVED_PAGES_OFFSET, SHARED_MEMORY_OFFSET};
 
 const ROOM_BYTES: usize = (SHARED_MEMORY_OFFSET - SAVED_PAGES_OFFSET) as usize;
-const _: () = assert!(crate::layout::HEAP_OFFSET + crate::layout::HEAP_BYTES as u64 <= SAVED_PAGES_OFFSET);
+const _: () = assert!(ARENA_OFFSET + crate::layout::ARENA_BYTES as u64 <= SAVED_PAGES_OFFSET);
 
 /// Puts pages in the memory file, at this offset among those that are saved.
 pub fn write_pages(offset: usize, from: Source) -> Result<()> {
@@ -43,4 +43,5 @@ pub fn finish_restoring() {
     store::punch_hole(MEMORY_FD, SAVED_PAGES_OFFSET, ROOM_BYTES as u64);
     deadline::DEADLINE.met_host_ns.set(0);
     crate::counter::forget_scale();
+    crate::huge_pages::forget();
 }

@@ -1,7 +1,7 @@
 //! The guest's end of the device: passing the turn on and waiting for the next.
 
 use crate::{
-    Global, copy, cpu, host, layout, meter,
+    Global, copy, cpu, host, huge_pages, layout, meter,
     space::{self, Heir},
     timer,
 };
@@ -141,7 +141,10 @@ pub(crate) fn wait_for_turn() {
 fn copy_member() {
     let others_copied = space::copy_others();
     match copy::join_new_member() {
-        Ok(copy::Side::Child) => space::forget_exiting(),
+        Ok(copy::Side::Child) => {
+            space::forget_exiting();
+            huge_pages::forget();
+        }
         outcome => {
             copy::discard_descriptors();
             device().pass(if others_copied && outcome.is_ok() { Phase::Usual } else { Phase::ForkFailed });

@@ -91,7 +91,7 @@ pub fn init(as_root: bool, empty: BorrowedFd) -> io::Result<()> {
 /// The last step before the seccomp filter and the exec.
 pub fn guest(cpu: Option<usize>) -> io::Result<()> {
     // How much memory a program has touched must not depend on the host.
-    thread::disable_transparent_huge_pages(true)?;
+    raw::allow_huge_pages_only_on_request()?;
     SigSet::empty().thread_set_mask()?;
     raw::set_preempting(false)?;
     if let Some(cpu) = cpu {

@@ -131,6 +131,17 @@ pub fn fill_with_huge_pages(file: &File, least_bytes: usize) -> io::Result<()> {
     }
 }
 
+/// Keeps the host from making huge pages for this process unasked. A host before Linux 6.18 can only refuse it all of them.
+pub fn allow_huge_pages_only_on_request() -> io::Result<()> {
+    const PR_THP_DISABLE_EXCEPT_ADVISED: libc::c_ulong = 2;
+    let [on, unused]: [libc::c_ulong; 2] = [1, 0];
+    // SAFETY: it touches no memory.
+    match unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, on, PR_THP_DISABLE_EXCEPT_ADVISED, unused, unused) } {
+        0 => Ok(()),
+        _ => Ok(disable_transparent_huge_pages(true)?),
+    }
+}
+
 /// Says whether this thread, on being woken, may take its core from the thread that has it.
 ///
 /// It always does if the process may use the lowest real-time priority, and otherwise when it has not had more than its share.

@@ -13,7 +13,7 @@ use lockstep_device::{
     BASE_LATENCY_NS, Hearing, Held, QuietAcks, Rest, TurnKind, WarpRecord, Yield, reach_without_warp,
 };
 use lockstep_platform::{
-    Space, counter, meter,
+    Space, counter, huge_pages, meter,
     turn::{cluster_page, device, park, serve_chores, slot, wait_for_first},
 };
 
@@ -72,6 +72,9 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
             status.busy_until_ns = 0;
         }
         TurnKind::Exchange => {}
+    }
+    if huge_pages::is_due(sched::used_ns()) {
+        sched::off_the_clock(huge_pages::ask);
     }
     let host_ns = meter::lap();
     sched::book_laps();
