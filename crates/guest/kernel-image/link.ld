@@ -23,11 +23,9 @@ SECTIONS {
     .data : {
         /* The statics that most turns use lie together, after the one large table among them. */
         *(.data.*5space5SLOTS*)
-        __busy_statics_start = .;
         *(.data.*17lockstep_platform* .bss.*17lockstep_platform*)
         *(.data.*kernel5sched* .bss.*kernel5sched* .data.*kernel7machine* .bss.*kernel7machine*)
         *(.data.*3net7network* .bss.*3net7network*)
-        __busy_statics_end = .;
         *(.data .data.*) *(.bss .bss.*)
         . = ALIGN(4096);
     } :statics

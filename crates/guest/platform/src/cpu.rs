@@ -3,7 +3,7 @@
 //! The kernel is built for plain x86-64 and has no thread-local storage, so a trap saves only the
 //! integer and XMM registers. The rest stays in the CPU until another thread needs it.
 
-use crate::{Global, fiber::call_by_jumps, layout, prefetch, segments::Segments};
+use crate::{Global, fiber::call_by_jumps, layout, segments::Segments};
 use alloc::{boxed::Box, vec::Vec};
 use core::{
     arch::{asm, naked_asm},
@@ -162,12 +162,6 @@ impl UserContext {
         &mut self.state().registers
     }
 
-    /// Fetches what it takes to go back to the program.
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch::lines(self.0.addr()..self.0.addr() + offset_of!(State, extended));
-    }
-
     /// Puts the thread at an instruction, with these flags but for those that tell how it was stopped.
     pub fn stand_at(&mut self, address: u64, flags: u64) {
         let registers = self.registers();
@@ -269,9 +263,6 @@ impl UserContext {
     fn load(&mut self) {
         let is_clean = unload();
         let state = self.state();
-        // The program's first touches would otherwise each wait for the last.
-        let Registers { rip, rsp, .. } = state.registers;
-        [rip, rsp, state.fs_base.wrapping_sub(1)].into_iter().for_each(|address| prefetch::line(address as usize));
         state.segments.load();
         // SAFETY: the base is canonical. The area is aligned, and it and MXCSR came from the CPU, `Extended::initial` or
         // `set_extended_state`. The kernel uses neither FS nor floating point, and XMM is declared clobbered.

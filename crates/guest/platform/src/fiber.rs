@@ -1,20 +1,19 @@
 //! Kernel stacks. They are in the arena, so a fiber may go on in another host process.
 
-use crate::{Global, prefetch};
+use crate::Global;
 use alloc::{boxed::Box, vec::Vec};
 use core::{
-    arch::naked_asm,
+    arch::{
+        naked_asm,
+        x86_64::{_MM_HINT_T0, _mm_prefetch},
+    },
     cell::{Cell, RefCell},
     mem::{ManuallyDrop, MaybeUninit},
-    ops::Range,
 };
 
 const STACK_WORDS: usize = (128 << 10) / 8;
 /// Sits at the low end of a stack. A guard page would have to be set in every process.
 const CANARY: usize = 0x6c6f_636b_7374_6570;
-
-/// This much of a suspended stack is fetched ahead. It holds all the frames of the usual waits.
-const MOST_FETCHED_BYTES: usize = 1536;
 
 type Stack = Box<[MaybeUninit<usize>]>;
 type Body = Box<dyn FnOnce()>;
@@ -59,23 +58,6 @@ impl Fiber {
         Self { stack: ManuallyDrop::new(stack), stack_pointer, body: Some(Box::new(body)), finished: false }
     }
 
-    #[inline]
-    fn latest_frames(&self) -> Range<usize> {
-        self.stack_pointer..self.stack.as_ptr_range().end.addr().min(self.stack_pointer + MOST_FETCHED_BYTES)
-    }
-
-    #[inline]
-    pub fn prefetch_frames(&self) {
-        prefetch::lines(self.latest_frames());
-    }
-
-    /// Its frames point at most of what it will use next.
-    #[inline]
-    pub fn prefetch_pointees(&self) {
-        // SAFETY: the range is whole words of its own stack.
-        unsafe { prefetch::pointees_in(self.latest_frames()) };
-    }
-
     /// Runs the fiber until it suspends or ends, and returns whether it ended. Fibers do not nest.
     #[inline]
     pub fn resume(&mut self) -> bool {
@@ -85,7 +67,8 @@ impl Fiber {
         }
         OTHER_SIDE.set(self.stack_pointer);
         // Both ends of the stack are cold, and so their misses overlap.
-        prefetch::line(self.stack.as_ptr().addr());
+        // SAFETY: it is only a hint.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(self.stack.as_ptr().cast()) };
         // SAFETY: the pointer is a frame that `new` or `suspend` left on a stack that `self` owns,
         // and the assertion rules out a finished fiber and one that is already running.
         unsafe { call_by_jumps!(swap_stacks, in("rdi") OTHER_SIDE.as_ptr()) };

@@ -33,20 +33,12 @@ pub(crate) const SMALL_BLOCKS_END: usize = ARENA + (32 << 20);
 unsafe extern "C" {
     safe static __text_end: [u8; 0];
     safe static __statics_start: [u8; 0];
-    safe static __busy_statics_start: [u8; 0];
-    safe static __busy_statics_end: [u8; 0];
     safe static __statics_end: [u8; 0];
 }
 
 /// The kernel's code.
 pub(crate) fn text() -> core::ops::Range<usize> {
     IMAGE..(&raw const __text_end) as usize
-}
-
-/// The statics that most turns use.
-#[inline]
-pub(crate) fn busy_statics() -> core::ops::Range<usize> {
-    (&raw const __busy_statics_start) as usize..(&raw const __busy_statics_end) as usize
 }
 
 /// The kernel's writable statics, in whole pages.

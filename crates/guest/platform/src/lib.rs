@@ -30,7 +30,6 @@ pub mod layout;
 pub mod map;
 pub mod meter;
 pub mod pages;
-pub mod prefetch;
 #[cfg(feature = "runtime")]
 mod runtime;
 mod segments;

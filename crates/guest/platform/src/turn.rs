@@ -1,7 +1,7 @@
 //! The guest's end of the device: passing the turn on and waiting for the next.
 
 use crate::{
-    Global, copy, cpu, host, huge_pages, layout, meter, prefetch,
+    Global, copy, cpu, host, huge_pages, layout, meter,
     space::{self, Heir},
     timer,
 };
@@ -79,21 +79,11 @@ pub fn park(rest: Rest, host_ns: u64, heir: Option<Heir>) {
     space::forget_givers();
     let had_ticked = timer::has_ticked();
     space::on_home_stack(pass_and_wait, &raw const ending as usize);
-    prefetch_for_turn();
     Heir::forget();
     // A tick that met the member waiting awake is none of its programs'.
     if !had_ticked && timer::has_ticked() && cluster_page().window.has_lanes() {
         timer::take_tick();
     }
-}
-
-/// Every turn uses these, and each is on a page of its own.
-#[inline]
-fn prefetch_for_turn() {
-    let (page, device) = (cluster_page(), device());
-    let starts = [(&raw const page.window).addr(), (&raw const page.post).addr(), (&raw const device.outbox).addr()];
-    starts.into_iter().chain([layout::DEVICE, layout::PRIVATE]).for_each(prefetch::line);
-    prefetch::lines(layout::busy_statics());
 }
 
 /// Follows [`park`], which also returns for the agent to ask for a chore. `serve` gives the phase to answer with.

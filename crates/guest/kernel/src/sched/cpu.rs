@@ -470,7 +470,6 @@ pub(super) fn resumes() -> u64 {
 
 #[inline]
 pub(super) fn resume(task: &Rc<Task>) {
-    task.prefetch_for_resuming();
     CPUS.resumes.update(|count| count + 1);
     if let Some(last) = CPUS.last.replace(Rc::downgrade(task)).upgrade()
         && !last.shares_space_with(task)

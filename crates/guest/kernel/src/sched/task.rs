@@ -7,10 +7,7 @@ use crate::{
     prelude::*,
 };
 use core::any::Any;
-use lockstep_platform::{
-    fiber::{self, Fiber},
-    prefetch,
-};
+use lockstep_platform::fiber::{self, Fiber};
 use lockstep_policy::{
     ClusterNs,
     shares::{self, Claim, Rivals},
@@ -21,8 +18,6 @@ pub const TIMER_SLACK_NS: u64 = 50_000;
 /// Only waits shorter than this get that slack. It sets the pace of a loop that polls, such as
 /// Go's 20 µs one, which would otherwise go round three times as often as on Linux.
 const SHORT_WAIT_NS: u64 = 1_000_000;
-/// A task that has had no CPU for this long has probably left the host's caches.
-const COLD_AFTER_NS: u64 = 200_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TaskKind {
@@ -133,37 +128,8 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
 impl Task {
     /// Makes a blocked task runnable.
     pub fn wake(self: &Rc<Self>) {
-        prefetch::whole(Rc::as_ptr(self));
         if self.is_blocked() {
-            self.prefetch_neighbours();
             cpu::enqueue_woken(self.clone(), false);
-        }
-    }
-
-    #[inline]
-    fn is_cold(&self) -> bool {
-        clock::now() > self.slice_ended_ns.get() + COLD_AFTER_NS
-    }
-
-    /// Fetches what it points at, while the scheduler finds it a CPU.
-    #[inline]
-    fn prefetch_neighbours(&self) {
-        if self.is_cold() {
-            self.fiber.try_borrow().iter().for_each(|fiber| fiber.prefetch_frames());
-            self.owner.borrow().iter().for_each(|owner| prefetch::whole(owner.as_ptr().cast::<Thread>()));
-            prefetch::pointees(self);
-        }
-    }
-
-    /// Fetches what those point at, while its host process is being woken.
-    #[inline]
-    pub(super) fn prefetch_for_resuming(&self) {
-        if self.is_cold() {
-            if let Some(thread) = self.owner::<Thread>() {
-                thread.context.try_borrow().iter().for_each(|context| context.prefetch());
-                prefetch::pointees(&*thread);
-            }
-            self.fiber.borrow().prefetch_pointees();
         }
     }
 
