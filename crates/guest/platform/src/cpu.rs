@@ -199,7 +199,7 @@ impl UserContext {
         let state = self.whole_state();
         let (saved, mut area) = (&state.extended.0, Extended::initial().0);
         let mut features = u64::read_from_prefix(&saved[HEADER_AT..]).expect("the area has a header").0;
-        if saved[AVX_END..].iter().all(|byte| *byte == 0) {
+        if saved[AVX_END..].iter().fold(0, |any, byte| any | byte) == 0 {
             features &= OFFERED_FEATURES;
         }
         let x87_registers = (32..XMM_AT).step_by(16).map(|at| (0b1, at..at + 10));

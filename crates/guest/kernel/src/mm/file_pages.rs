@@ -16,6 +16,7 @@ use lockstep_platform::{
     layout::GUEST_END,
     pages::{self, State},
 };
+use rangemap::RangeSet;
 
 /// A process that maps less, as a shell does, is not made to ask the sandbox for its page map just for this.
 const LEAST_ASKED_FOR_BYTES: usize = 4 << 20;
@@ -113,7 +114,11 @@ impl AddressSpace {
                 }),
             };
             if is_due {
-                self.regions_where(|it| it.loadable_bytes() > 0).iter().for_each(|it| self.list_loads_in(it));
+                // A program's libraries lie side by side, so a few host calls list them all.
+                let regions = self.regions_where(|it| it.loadable_bytes() > 0);
+                RangeSet::from_iter(regions.iter().map(Region::backed))
+                    .into_iter()
+                    .for_each(|run| self.list_loads_in(run));
                 self.census.counts_at_loads.set(HostCounts::beside(listed_bytes()));
             }
         });
@@ -122,14 +127,14 @@ impl AddressSpace {
     /// Call it before a region in view is given the same pages anew.
     pub(super) fn keep_loads(&self, region: &Region) {
         if region.loadable_bytes() >= LEAST_ASKED_FOR_BYTES {
-            crate::sched::off_the_clock(|| self.list_loads_in(region));
+            crate::sched::off_the_clock(|| self.list_loads_in(region.backed()));
         }
     }
 
-    fn list_loads_in(&self, region: &Region) {
+    fn list_loads_in(&self, range: Range<usize>) {
         self.census.forget_count_if_copied();
         let mut used = self.census.of_files.borrow_mut();
-        for part in parts_to_list(region.backed()).into_iter().flatten() {
+        for part in parts_to_list(range).into_iter().flatten() {
             pages::list(part, |run, state| match state {
                 State::Absent => {}
                 State::Backed => used.insert(run),
