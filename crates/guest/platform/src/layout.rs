@@ -26,13 +26,17 @@ const _: () = assert!(WARP_PAGE + size_of::<lockstep_device::ClusterPage>() <= A
 pub(crate) const ARENA: usize = IMAGE + (32 << 20);
 pub(crate) const ARENA_BYTES: usize = 16 << 30;
 /// The scheduler's stack ends here. `link.ld` and `benches/train.py` repeat it.
+#[cfg(feature = "runtime")]
 pub(crate) const STATICS: usize = ARENA + (256 << 10);
 /// Up to here the arena is densely used, and so may be [in huge pages](crate::huge_pages).
+#[cfg(feature = "runtime")]
 pub(crate) const SMALL_BLOCKS_END: usize = ARENA + (32 << 20);
 
 unsafe extern "C" {
     safe static __text_end: [u8; 0];
+    #[cfg(feature = "runtime")]
     safe static __statics_start: [u8; 0];
+    #[cfg(feature = "runtime")]
     safe static __statics_end: [u8; 0];
 }
 
@@ -42,6 +46,7 @@ pub(crate) fn text() -> core::ops::Range<usize> {
 }
 
 /// The kernel's writable statics, in whole pages.
+#[cfg(feature = "runtime")]
 pub(crate) fn statics() -> core::ops::Range<usize> {
     (&raw const __statics_start) as usize..(&raw const __statics_end) as usize
 }
