@@ -14,6 +14,8 @@ const TARGET: &str = "x86_64-unknown-linux-gnu";
 const COUNTS: &str = "LOCKSTEP_COUNT_BRANCHES";
 /// Profiling values would need LLVM's runtime, which link.ld leaves out.
 const NO_VALUES: &str = "-Cllvm-args=-disable-vp";
+/// These move the blocks that never ran out of their functions, and order the rest for the caches: journal/first-touches.md.
+const DENSE_CODE: &str = "-Cllvm-args=-enable-split-machine-functions -enable-ext-tsp-block-placement";
 
 fn main() {
     if env::args_os().len() > 1 {
@@ -105,7 +107,7 @@ fn profile_and_flags(here: &Path) -> (&'static str, Vec<String>) {
         // A function that has changed since the counts were taken is optimized without them. So is every function if
         // another compiler took them.
         let counts = format!("-Cprofile-use={}", here.join("kernel.profdata").display());
-        ("guest", vec![counts, NO_VALUES.into(), "-Cllvm-args=-no-pgo-warn-mismatch".into()])
+        ("guest", vec![counts, NO_VALUES.into(), DENSE_CODE.into(), "-Cllvm-args=-no-pgo-warn-mismatch".into()])
     } else {
         ("guest-dev", Vec::new())
     }

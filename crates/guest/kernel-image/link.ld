@@ -12,7 +12,7 @@ SECTIONS {
     /DISCARD/ : { *libprofiler_builtins*:*(*) }
     . = 0x7ef000000000 + SIZEOF_HEADERS;
     .rodata : { *(.rodata .rodata.*) *(.data.rel.ro .data.rel.ro.*) *(.got .got.*) } :code
-    /* Busy code comes first and unlikely code last, so that a turn touches few pages. */
+    /* Busy code comes first and unlikely and split-off code last, so that a turn touches few pages. */
     .text : { *(.text.vdso) *(.text.hot .text.hot.*) *(.text .text.[!us]*) *(.text.*) }
     __text_end = .;
     /* `layout::STATICS` */
