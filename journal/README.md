@@ -239,6 +239,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What a turn, a call and a packet cost](cost-of-a-turn.md)
 - [What memory costs a kubeadm episode, and huge pages for branches](cost-of-memory.md)
 - [Fewer switches in a kubeadm branch](fewer-switches.md)
+- [What the kernel pays for first touches, and huge pages for it](first-touches.md)
 - [Trying to break the changes for speed](breaking-the-speed-changes.md)
 - [Seals for generated code, and jumps for `rdtsc`](seals.md)
 - [What a short process costs](cost-of-a-process.md)
