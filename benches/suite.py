@@ -2,11 +2,12 @@
 """Makes a suite of kubeadm episodes from a seed, runs it from cold as one command, and prints the figures as JSON.
 
 Each has six or seven nodes and lasts nine minutes, in one of four shapes, with its own test's settings and fault times.
-A sixth have plain faults, and the others a branch. A tenth are meant to fail.
+A sixth have plain faults, and the others a branch and one of two later starts. A tenth are meant to fail.
 The nodes' image is built first. Other flags go to `lockstep run`. The exit code is 1 unless every verdict is right.
 """
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -41,8 +42,13 @@ class Shape:
     weight: int
 
     def start(self) -> int:
-        """When the test starts."""
+        """When the test starts by default."""
         return 45 + 15 * self.controls
+
+    def waits(self, until: int) -> list[Table]:
+        """Steps that have the test start later. Those for the earlier time lead to the later one."""
+        times = sorted({self.start(), *(at for at in self.begin_times if at <= until)})
+        return [{"run": ["sleep", str(end - begin)], "inputs": []} for begin, end in itertools.pairwise(times)]
 
     def names(self) -> list[str]:
         nodes = [node(CONTROL, nth) for nth in range(self.controls)] + [
@@ -80,8 +86,7 @@ def faults(kind: str, victim: str, shape: Shape, dice: random.Random) -> list[Ta
 
 
 def episode(name: str, shape: Shape, kind: str, forks: bool, fails: bool, dice: random.Random) -> Table:
-    start = shape.start()
-    begin = dice.choice(shape.begin_times) if forks else start
+    start = dice.choice(shape.begin_times) if forks else shape.start()
     fault_at = max(shape.begin_times) + dice.randrange(40, 100) - start
     undo_at = fault_at + dice.randrange(90, 130)
     victim, bystander = (node(WORKER, nth) for nth in dice.sample(range(shape.workers), 2))
@@ -89,7 +94,7 @@ def episode(name: str, shape: Shape, kind: str, forks: bool, fails: bool, dice: 
     count = dice.randrange(3, 8)
     settings = {"kind": kind, "name": f"app{dice.randrange(10**6)}", "count": count, "wanted": count + fails}
     settings |= {"victim": victim, "bystander": bystander}
-    settings |= {"begin": begin - start, "fault": fault_at, "undo": undo_at, "end": SECONDS - start}
+    settings |= {"fault": fault_at, "undo": undo_at, "end": SECONDS - start}
     test = {
         "command": ["python3", "driver.py", *(f"{key}={value}" for key, value in settings.items())],
         "env": {"PYTHONPATH": "/run/lockstep"},
@@ -98,6 +103,7 @@ def episode(name: str, shape: Shape, kind: str, forks: bool, fails: bool, dice: 
         {"at": f"{at}s", **it} for at, it in zip((fault_at, undo_at), faults(kind, victim, shape, dice), strict=False)
     ]
     cluster = {"control_planes": shape.controls, "workers": shape.workers, "proxy_mode": shape.proxy_mode}
+    cluster |= {"worker_cpus": 1, "worker_memory": "1GiB", "install": shape.waits(start)}
     table = {"name": name, "limit": "15m", "kubernetes": cluster, "test": test}
     return table | ({"branch": [{"name": "only", "fault": timed}]} if forks else {"fault": timed})
 
@@ -162,7 +168,8 @@ def main() -> int:
             *run_flags,
         ]
         build_node_image(options.lockstep)
-        env = os.environ | {"XDG_CACHE_HOME": new_cache(Path(scratch, "cache"))}
+        # Any other Python than the system's would be sent along with all its packages.
+        env = os.environ | {"XDG_CACHE_HOME": new_cache(Path(scratch, "cache")), "PATH": os.defpath}
         began, idle = time.monotonic(), idle_seconds()
         printed, timeline = run_watched(command, folder, env)
         seconds, idle = time.monotonic() - began, idle_seconds() - idle
@@ -178,6 +185,7 @@ def main() -> int:
     figures = {
         "wrong": wrong,
         "right": right,
+        "boots": len({json.dumps(report["boot"]) for report in reports.values()}),
         "lost_attempts": sum(report["attempts"] - 1 for report in reports.values()),
         "own_seconds": {"sum": round(sum(own_seconds)), "median": round(statistics.median(own_seconds), 1)},
         "busy_percent": {"mean": round(100 - 100 * idle / seconds), "timeline": timeline},

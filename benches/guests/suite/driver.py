@@ -27,7 +27,6 @@ class Settings:
     wanted: int
     victim: str
     bystander: str
-    begin: int
     fault: int
     undo: int
     end: int
@@ -188,7 +187,6 @@ def scaling(it: Settings) -> int:
 def main() -> int:
     given = dict(argument.split("=") for argument in sys.argv[1:])
     it = Settings(**{field.name: cast(type, field.type)(given[field.name]) for field in fields(Settings)})
-    sleep_until(it.begin)
     found = {kind.__name__: kind for kind in (eviction, rollout, volumes, writes, jobs, scaling)}[it.kind](it)
     say(f"{it.kind} found {found} after {time.monotonic():.0f} s, and wanted {it.wanted}")
     assert found == it.count, "Kubernetes did not do as it was asked"
