@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Steps one large cluster, and prints the real seconds that each cluster second takes in each phase.
 
-`serf` is the example: it joins, rests, and loses a third of its members. `chatter` has members that hold their own clocks,
-timers and packets to the promises, and is then checked against the warp log. `idle` members only sleep.
-An episode file is stepped to the times of `--steps`. It claims all the cores that this script may use.
+`serf` is the example: it joins, rests, and loses a third of its members. `chatter` has members that hold their own
+clocks, timers and packets to the promises, and is then checked against the warp log. `idle` members only sleep.
+These claim all the cores that this script may use. An episode file is stepped to the times of `--steps`.
 """
 
 import bisect
