@@ -20,20 +20,15 @@ pub struct ClusterPage {
     crowded_until_host_ns: Word,
     /// From this time of the host on, a tick gives the agent its say.
     agent_due_host_ns: Word,
-    lanes: [Lane; MAX_LANES],
+    lanes: [LaneWakes; MAX_LANES],
     pub window: Window,
     pub doors: [Door; MAX_SLOTS],
     pub post: Post,
 }
 
-/// Whoever waits awake in a lane watches this, so each has a cache line.
+/// How often anybody has been woken in a lane. Whoever waits there awake watches it, so each has a cache line.
 #[repr(C, align(64))]
-struct Lane {
-    /// How often anybody has been woken there.
-    wakes: AtomicU32,
-    /// Until this time of the host, other work is taken to want its core.
-    crowded_until_host_ns: Word,
-}
+struct LaneWakes(AtomicU32);
 
 /// Whoever waits awake yields its core after so many looks, which take 20 to 50 µs, and sleeps after so many yields.
 const LOOKS_PER_YIELD: u32 = 1024;
@@ -43,8 +38,6 @@ pub const LONGEST_LINE: usize = 3;
 /// It does not while more than one part in so many of the time has lately been lost, and "lately" is this long.
 const TIME_PER_LOST: u64 = 20;
 const MEMORY_NS: u64 = 150_000_000;
-/// Waking an idle core never takes this long.
-const LEAST_SLICE_NS: u64 = 700_000;
 /// About what waiting in line in vain has cost.
 const VAIN_WAIT_NS: u64 = 3_000;
 
@@ -113,26 +106,15 @@ impl ClusterPage {
     #[inline]
     fn note_wake(&self, lane: usize) {
         if self.window.has_lanes() {
-            self.lanes[lane].wakes.fetch_add(1, Release);
+            self.lanes[lane].0.fetch_add(1, Release);
         }
     }
 
     /// Begins to watch a lane, if there are several. Call it before anybody can be woken there.
     #[inline]
     pub fn watch(&self, lane: usize) -> Option<Watch<'_>> {
-        let wakes = &self.lanes[lane].wakes;
+        let LaneWakes(wakes) = &self.lanes[lane];
         self.window.has_lanes().then(|| Watch { window: &self.window, wakes, before: wakes.load(Acquire) })
-    }
-
-    /// Whoever waits awake yields, and other work may then keep the core for a whole slice. So members sleep while their lane
-    /// loses time to that. `lost_ns` is what the caller has lost since it last asked.
-    #[inline]
-    pub fn may_watch(&self, lane: usize, host_ns: u64, lost_ns: u64) -> bool {
-        let until_ns = &self.lanes[lane].crowded_until_host_ns;
-        if lost_ns >= LEAST_SLICE_NS {
-            until_ns.set(crowded_until_ns(until_ns.get(), host_ns, lost_ns));
-        }
-        host_ns >= until_ns.get()
     }
 
     /// Lets a member whose turn will soon come stay in the host's queue. The caller must then [`claim`](Door::claim) its

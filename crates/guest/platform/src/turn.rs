@@ -67,10 +67,8 @@ pub fn park(rest: Rest, host_ns: u64, heir: Option<Heir>) {
             return;
         }
         if let Some((watch, rings)) = watch {
-            if page.may_watch(page.window.lane(slot), host_ns, lost_ns) {
-                watch.wait_at(door(), rings);
-                meter::note_spun();
-            }
+            watch.wait_at(door(), rings);
+            meter::note_spun();
         } else if !starts.ends_window {
             page.wait_in_line(slot, &host::private().turn_lines, host_ns, lost_ns);
         }
