@@ -21,6 +21,7 @@ On a crowded machine a fork of 100 members took 0.4 s, and one of 1,000 took 18 
 Auditing all members of a fork in one request would need only two listings.
 
 **Trees, and not heaps.** A prototype had binary heaps whose keys packed the due time into 52 bits, which is only 52 days. A tree's indexes do not depend on its contents, so the agent can build one in a page that guests may be writing. It also tells who is first beside a given member, which each turn asks.
+The window's own work for a turn, in a loop with no guests, went from 74 to 81 ns to 85 to 94 ns with 8 members, and from 1,130 ns to 120 ns with 250.
 
 **Classes.** Two members are alike as senders if they share a zone, their sides of each partition, and their changed links. A lossy link from one member to all others thus makes a handful of classes. Past 255, the rest send through the agent, which is always correct.
 
