@@ -5,7 +5,7 @@ use crate::{
     host::{Result, private},
     layout,
 };
-use core::arch::naked_asm;
+use core::{arch::naked_asm, ptr};
 
 /// Where bytes are to go.
 pub enum Sink<'a> {
@@ -51,6 +51,17 @@ pub fn copy(from: Source, to: Sink) -> Result<usize> {
     let len = available.min(room);
     // SAFETY: each side is a borrowed slice or lies in the guest's half, and a fault there is recovered.
     if unsafe { copy_or_fault(to, from, len) } { Ok(len) } else { Err(HostError::FAULT) }
+}
+
+/// Has `read` look at a whole page where it lies. It fails if the page cannot be read just now.
+///
+/// `read` is a plain function, so that it has nothing with which to change the page.
+#[inline]
+pub fn read_in_place<T>(page: usize, read: fn(&[u8; layout::PAGE]) -> T) -> Result<T> {
+    let page = page & !(layout::PAGE - 1);
+    copy(Source::User { address: page, len: 8 }, Sink::Kernel(&mut [0; 8]))?;
+    // SAFETY: a load from the page has just succeeded, and no program of this member runs while its kernel does.
+    Ok(read(unsafe { &*ptr::with_exposed_provenance(page) }))
 }
 
 /// If a copy has just failed at an address that is mapped, but for which the host had no page, that address.

@@ -3,7 +3,7 @@
 //! A *guarded* page is read-only on the host, though its program may write it. The first store there faults, and lifts
 //! the guard. So a page that is still guarded has not been written since it was guarded. No program can tell.
 
-use super::{AddressSpace, Backing, Region, overlap, page_floor, view};
+use super::{AddressSpace, Backing, Region, census::common, overlap, page_floor, view};
 use crate::{prelude::*, sched, user::Sink};
 use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_READ, PROT_WRITE};
@@ -146,6 +146,14 @@ impl AddressSpace {
         self.resident().into_iter().chain(self.writes.folded.borrow().iter().cloned()).collect()
     }
 
+    /// Whether a page of private memory is among those. To read any other could show.
+    pub fn has_written(&self, page: usize) -> bool {
+        let mut resident = [0];
+        self.region_at(page).is_some_and(|region| region.is_writable() && !region.shared)
+            && !self.is_guarded(page)
+            && map::residency(page, Sink::Kernel(&mut resident)).is_ok_and(|()| resident[0] & 1 != 0)
+    }
+
     /// Call it before shared pages that can be written are folded.
     pub(super) fn note_written_before_fold(&self) {
         let parts = self.resident().into_iter().flat_map(|run| self.within(&run));
@@ -176,10 +184,17 @@ impl AddressSpace {
 
     /// Guards all that is not guarded.
     pub fn guard(&self) {
+        self.guard_within(&RangeSet::from_iter(Some(0..usize::MAX)));
+    }
+
+    /// The same, for a part of the space. Faults at guards are counted from here on.
+    pub fn guard_within(&self, ranges: &RangeSet<usize>) {
         self.writes.faults.set(0);
         self.writes.faults_ns.set(0);
-        if self.has_room_for_guards() {
-            self.unguarded().into_iter().for_each(|(run, protection)| self.guard_run(run, protection));
+        if !ranges.is_empty() && self.has_room_for_guards() {
+            for (run, protection) in self.unguarded() {
+                ranges.overlapping(&run).for_each(|range| self.guard_run(common(range, &run), protection));
+            }
         }
     }
 

@@ -51,6 +51,7 @@ pub struct Choices {
     vain_waits_left: Cell<u8>,
     nearness: Cell<i8>,
     pub(super) savings: super::cost::Savings,
+    pub(super) history: super::guarding::History,
 }
 
 impl Choices {

@@ -27,9 +27,15 @@ pub struct Savings {
     places: Cell<u64>,
 }
 
+impl Savings {
+    pub(super) fn forget(&self) {
+        self.each_ns.take();
+    }
+}
+
 pub(super) fn guard(space: &AddressSpace) {
     space.guard();
-    space.choices.savings.each_ns.take();
+    space.choices.savings.forget();
 }
 
 /// What a thread that stands at a counted place has saved, where a name would cost `cost_ns` now. That only grows with the age of

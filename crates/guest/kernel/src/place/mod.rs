@@ -12,6 +12,7 @@ mod counted;
 mod delay;
 mod first_store;
 mod go_select;
+mod guarding;
 mod naming;
 mod operands;
 mod program;
@@ -26,6 +27,7 @@ pub use cost::{DEAR_NS, cost_ns, lie_in_wait, saving_ns};
 pub use counted::{Counted, restart_count};
 pub use first_store::FirstStore;
 pub use go_select::find_select_spin;
+pub use guarding::take_spared_ns;
 pub use naming::{name, name_once, name_soon, watched_ns};
 pub use operands::Span;
 pub use program::Program;
@@ -36,6 +38,7 @@ pub use stepping::with_saving;
 
 use crate::prelude::*;
 use core::ops::Range;
+use lockstep_platform::user::read_in_place;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -100,15 +103,16 @@ struct Memory {
 }
 
 impl Memory {
-    /// `runs` are in order, and do not overlap.
-    fn of(runs: impl Iterator<Item = Range<usize>>) -> Self {
+    /// `runs` are in order, and do not overlap. It gives the digest of each of its pages too.
+    fn of(runs: impl Iterator<Item = Range<usize>>) -> (Self, Vec<u64>) {
         let mut end = 0;
         let counts = |run: Range<usize>| ((run.start - core::mem::replace(&mut end, run.end)) / PAGE, run.len() / PAGE);
         let mut memory = Self { runs: runs.map(counts).collect(), groups: Vec::new(), digest: [0; 8] };
-        let digests: Vec<_> = groups(&memory.pages()).map(digest_of).collect();
+        let each = Vec::from_iter(page_digests(&memory.pages()));
+        let digests: Vec<_> = groups(&each).map(|group| chained(group.iter().copied())).collect();
         memory.groups = digests.iter().copied().map(shortened).collect();
         memory.digest = xxh3_64(digests.as_bytes()).to_le_bytes();
-        memory
+        (memory, each)
     }
 
     fn bytes(&self) -> usize {
@@ -129,7 +133,7 @@ impl Memory {
     fn differences(&self, pages: &[usize], most: usize, suspect: &mut usize) -> (usize, u64) {
         let (count, mut digests, mut found) = (self.groups.len(), vec![0; self.groups.len()], 0);
         for nth in (*suspect..count).chain(0..*suspect) {
-            digests[nth] = groups(pages).nth(nth).map_or(0, digest_of);
+            digests[nth] = groups(pages).nth(nth).map_or(0, |group| chained(page_digests(group)));
             if shortened(digests[nth]) != self.groups[nth] {
                 (*suspect, found) = (nth, found + 1);
                 if found == most {
@@ -142,7 +146,7 @@ impl Memory {
     }
 }
 
-fn groups(pages: &[usize]) -> core::slice::Chunks<'_, usize> {
+fn groups<T>(pages: &[T]) -> core::slice::Chunks<'_, T> {
     pages.chunks(pages.len().div_ceil(256).max(1))
 }
 
@@ -150,12 +154,15 @@ fn shortened(digest: u64) -> [u8; 2] {
     (digest as u16).to_le_bytes()
 }
 
-fn digest_of(pages: &[usize]) -> u64 {
-    let mut bytes = [0; PAGE];
-    pages.iter().fold(0, |so_far, &page| {
+fn chained(digests: impl Iterator<Item = u64>) -> u64 {
+    digests.fold(0, |so_far, digest| xxh3_64([so_far, digest].as_bytes()))
+}
+
+fn page_digests(pages: &[usize]) -> impl Iterator<Item = u64> {
+    pages.iter().map(|&page| {
         // A stack may not have grown this far yet.
-        let digest = Addr::new(page).read_slice(&mut bytes).map_or(0, |()| xxh3_64(&bytes));
-        xxh3_64([so_far, digest].as_bytes())
+        let by_copy = |_| Addr::new(page).read_vec(PAGE).map_or(0, |bytes| xxh3_64(&bytes));
+        read_in_place(page, |bytes| xxh3_64(bytes)).unwrap_or_else(by_copy)
     })
 }
 

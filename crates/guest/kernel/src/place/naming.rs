@@ -4,6 +4,7 @@ use super::{
     Memory, Onward, Place, Program,
     comparator::{Comparator, Probe},
     cost::guard,
+    guarding::guard_what_is_still,
     operands::spans,
     program::general,
     site::{JUMP_BYTES, Site, code_at, decode, length},
@@ -13,6 +14,7 @@ use crate::{
     prelude::*,
     sched::dice::{self, Draw},
 };
+use alloc::collections::BTreeSet;
 use core::result::Result;
 use lockstep_platform::{Trap, meter::host_now_ns};
 use rangemap::RangeSet;
@@ -22,6 +24,7 @@ const WATCH_NS: u64 = 100_000;
 const MOST_WATCHES: usize = 16;
 const GLANCE_STEPS: u8 = 8;
 const UNGUARDED_STEPS: u8 = 64;
+const PAGE_FINDING_STEPS: u8 = 32;
 /// A loop that has met this many guards has changed enough to tell its rounds apart.
 const ENOUGH_FAULTS: u64 = 48;
 const MOST_WORDS: usize = 12;
@@ -31,26 +34,28 @@ const MOST_SUMS: usize = 6;
 const STEPS_BY_RANK: [usize; 3] = [24, 48, 160];
 const MOST_ONWARD_STEPS: u64 = 160;
 
-/// Runs a thread a little further, and names the place that it has come to, if it has come to any.
-pub fn name(program: Program) -> Result<Option<Place>, Trap> {
-    name_after(program, watch)
+/// How long to follow a thread before its place, to see what its loop changes.
+#[derive(Clone, Copy)]
+enum Watch {
+    Steps(u8),
+    Timed,
+}
+
+/// Runs a thread a little further, and names the place that it has come to, if it has come to any. Its burst has used `used_ns`.
+pub fn name(program: Program, used_ns: u64) -> Result<Option<Place>, Trap> {
+    name_after(program, Watch::Timed, AddressSpace::current().choices.history.begin_name(used_ns))
 }
 
 /// As [`name`], for a thread that should go no further than it must. If its burst has used little, a replay can afford a trap
 /// in each round of any loop that a few steps do not show.
 pub fn name_soon(program: Program, used_ns: u64) -> Result<Option<Place>, Trap> {
-    if watched_ns(used_ns) > 0 {
-        return name(program);
-    }
-    name_after(program, |program, space| {
-        guard(space);
-        program.step_and_stand(GLANCE_STEPS).map(|_| Vec::new())
-    })
+    let watch = if watched_ns(used_ns) > 0 { Watch::Timed } else { Watch::Steps(GLANCE_STEPS) };
+    name_after(program, watch, AddressSpace::current().choices.history.begin_name(used_ns))
 }
 
 /// As [`name_soon`], for a space whose next place will probably be counted. Guards would cost more than this digest, in vain.
 pub fn name_once(program: Program) -> Result<Option<Place>, Trap> {
-    name_after(program, |program, _| step_copying_operands(program))
+    name_after(program, Watch::Steps(UNGUARDED_STEPS), false)
 }
 
 /// About how much further than a few steps [`name_soon`] runs a thread.
@@ -58,15 +63,13 @@ pub fn watched_ns(used_ns: u64) -> u64 {
     if used_ns > 2 * WATCH_NS { WATCH_NS } else { 0 }
 }
 
-/// `watch` returns some memory as it was before, beside the pages whose guards it meets.
-fn name_after(
-    program: Program,
-    watch: fn(Program, &AddressSpace) -> Result<Vec<PageCopy>, Trap>,
-) -> Result<Option<Place>, Trap> {
+fn name_after(program: Program, watch: Watch, guards_all: bool) -> Result<Option<Place>, Trap> {
     let space = AddressSpace::current();
-    let mut written = space.written();
+    // Guards would hide what the burst has written so far.
+    let mut written = if guards_all { space.written() } else { RangeSet::new() };
     let (old_registers, old_lanes) = (general(&program.registers()), program.lanes());
-    let (ran, mut copies) = space.copying_on_write(|| Ok((watch(program, &space)?, step_to_site(program, &space)?)));
+    let (ran, mut copies) =
+        space.copying_on_write(|| Ok((watch.run(program, &space, guards_all)?, step_to_site(program, &space)?)));
     let (operands, site) = ran?;
     copies.extend(operands);
     let give_up = |written: RangeSet<usize>| {
@@ -88,8 +91,12 @@ fn name_after(
     let views = space.writable_views(page_floor(site.address));
     let unpatched = copies.iter().filter(|(address, _)| !views.contains(&page_floor(*address)));
     probes.extend(unpatched.filter_map(sum_of_changes).take(MOST_SUMS));
-    let memory = Memory::of(written.iter().cloned());
+    let (memory, digests) = Memory::of(written.iter().cloned());
     let Some(onward) = go_onward(program, steps)? else { return give_up(written) };
+    if !guards_all {
+        guard_what_is_still(&space, &memory.pages(), &digests);
+    }
+    space.choices.history.end_name();
     Ok(Some(Place { site, registers, probes, memory, onward }))
 }
 
@@ -102,25 +109,51 @@ fn go_onward(program: Program, steps: usize) -> Result<Option<Onward>, Trap> {
     Ok(program.step_and_stand(0)?.then(|| Onward { steps, flags: program.registers().rflags }))
 }
 
+impl Watch {
+    /// Returns some memory as it was before, beside the pages whose guards it meets.
+    fn run(self, program: Program, space: &AddressSpace, guards_all: bool) -> Result<Vec<PageCopy>, Trap> {
+        if guards_all {
+            guard(space);
+        }
+        let copies = match self {
+            Self::Steps(count) if guards_all => return program.step_and_stand(count).map(|_| Vec::new()),
+            Self::Steps(count) => return step_copying_operands(program, count),
+            Self::Timed if guards_all => Vec::new(),
+            Self::Timed => copy_pages_in_use(program, space)?,
+        };
+        run_a_while(program, space).map(|()| copies)
+    }
+}
+
 /// Runs for long enough to see what a tight loop changes. Faults, and waiting for the host's core, do not count.
-fn watch(program: Program, space: &AddressSpace) -> Result<Vec<PageCopy>, Trap> {
-    guard(space);
+fn run_a_while(program: Program, space: &AddressSpace) -> Result<(), Trap> {
+    let enough_faults = space.guard_faults() + ENOUGH_FAULTS;
     for _ in 0..MOST_WATCHES {
         let (faults, began_ns) = (space.guard_faults(), host_now_ns());
         program.run_for(WATCH_NS)?;
         let took_ns = host_now_ns().saturating_sub(began_ns);
         let was_undisturbed = space.guard_faults() == faults && (WATCH_NS..2 * WATCH_NS).contains(&took_ns);
-        if was_undisturbed || space.guard_faults() >= ENOUGH_FAULTS {
+        if was_undisturbed || space.guard_faults() >= enough_faults {
             break;
         }
     }
-    Ok(Vec::new())
+    Ok(())
 }
 
-fn step_copying_operands(program: Program) -> Result<Vec<PageCopy>, Trap> {
+/// The pages that its registers point at, and that some steps touch, of those that it may have written.
+fn copy_pages_in_use(program: Program, space: &AddressSpace) -> Result<Vec<PageCopy>, Trap> {
+    let touched = step_copying_operands(program, PAGE_FINDING_STEPS)?.into_iter().map(|(address, _)| address);
+    let registers = program.registers();
+    let pointed = general(&registers).into_iter().chain([registers.rsp.wrapping_add(PAGE as u64)]);
+    let pages = BTreeSet::from_iter(touched.chain(pointed.map(|it| it as usize)).map(page_floor));
+    let copy = |page| Some((page, Ptr::new(page).read_vec(PAGE / size_of::<u32>()).ok()?));
+    Ok(pages.into_iter().filter(|page| space.has_written(*page)).filter_map(copy).collect())
+}
+
+fn step_copying_operands(program: Program, steps: u8) -> Result<Vec<PageCopy>, Trap> {
     let mut operands = Vec::new();
     let fs_base = program.thread.context.borrow_mut().fs_base();
-    for _ in 0..UNGUARDED_STEPS {
+    for _ in 0..steps {
         let touched = decode(&code_at(program.rip())).and_then(|it| spans(&it, &program.registers(), fs_base));
         let copy = |address| Some((address, Ptr::new(address).read_vec(1).ok()?));
         operands.extend(touched.iter().flatten().filter_map(|span| copy(span.address)));

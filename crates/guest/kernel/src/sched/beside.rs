@@ -226,6 +226,7 @@ impl Laps<'_> {
         } else {
             self.own_ns += space.guard_faults_ns();
             let place = self.own(|| place::name_soon(program, used_ns))?;
+            self.own_ns += place::take_spared_ns();
             // That was work too, and much of it beside so short a burst.
             charge::add_unmeasured(place::watched_ns(used_ns));
             place

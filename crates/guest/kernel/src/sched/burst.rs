@@ -378,7 +378,8 @@ impl Recording<'_> {
         }
         let latest_ns = self.leg.used_ns + WATCHDOG_NS;
         while self.leg.used_ns < latest_ns {
-            self.leg.stop = charge::off_the_clock(|| place::name(self.program))?.map(Box::new).map(Stop::Place);
+            self.leg.stop =
+                charge::off_the_clock(|| place::name(self.program, self.leg.used_ns))?.map(Box::new).map(Stop::Place);
             if self.leg.stop.is_some() {
                 return Ok(());
             }
