@@ -36,6 +36,7 @@ impl Thread {
         let is_held = must_halt && !self.is_leaving_call() || group.is_throttled();
         let group = Some(group).filter(|group| !group.is_root());
         if self.task.cgroup.replace(group.clone()).as_ref().map(Rc::as_ptr) != group.as_ref().map(Rc::as_ptr) {
+            self.memory_leeway.take();
             crate::sched::review_claim(&self.task);
         }
         self.task.set_held(is_held && !self.is_ending());

@@ -262,6 +262,7 @@ pub struct Thread {
     pub keyrings: RefCell<Keyrings>,
     pub futex: FutexState,
     pub memory_delay: crate::cgroup::memory::Delay,
+    pub memory_leeway: Cell<crate::cgroup::memory::Leeway>,
     /// It has been given a page for which a dying process has yet to make room.
     pub awaits_victim: Cell<bool>,
     /// Borrowed while the program runs.
@@ -309,6 +310,7 @@ impl Thread {
                 keyrings: RefCell::default(),
                 futex: FutexState::default(),
                 memory_delay: Default::default(),
+                memory_leeway: Cell::default(),
                 awaits_victim: Cell::new(false),
                 context: from.context.into(),
                 ending: Cell::new(false),

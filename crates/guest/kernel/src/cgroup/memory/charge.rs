@@ -78,6 +78,7 @@ impl Charge {
 
     pub fn add_to(&self, group: &Rc<Cgroup>, pages: &Range<u64>) {
         for gap in self.gaps(pages) {
+            super::Leeway::end_all();
             for Cgroup { memory, .. } in group.ancestry() {
                 memory.charged(self.kind).update(|total| total + len(&gap));
                 memory.most_file_bytes.update(|most| most.max(memory.file_bytes.get()));

@@ -13,6 +13,7 @@ use crate::{
     prelude::*,
     process::{self, Process},
     sched::{self, Task},
+    system,
 };
 use core::cell::LazyCell;
 use lockstep_device::layout::MOST_BYTES_PER_NS;
@@ -24,6 +25,12 @@ const LONGEST_LAP_NS: u64 = 25_000_000;
 const AMPLE_NS: u64 = LONGEST_LAP_NS * 3 / 2;
 /// A burst that takes no time may use this much beyond twice the member's memory. The agent allows three times as much.
 const FAR_PAST_BYTES: u64 = 64 << 20;
+
+/// A thread's [`Leeway`] allows for this much more in the member's buffers, which change too often to end it.
+const BUFFERS_SLACK_BYTES: u64 = 8 << 20;
+
+/// It rises with every change that could bring a group nearer to a limit, other than private pages and buffers.
+static EPOCH: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 /// Reading the host's clock is a host call, so a thread's groups share one.
 pub(super) type HostTime = LazyCell<u64>;
@@ -48,6 +55,43 @@ pub(super) struct Growth {
     seen_bytes: Cell<u64>,
     /// Which processes have taken how much past `memory.max`, earliest first. Linux would not yet have given them that.
     excess: RefCell<VecDeque<(u32, u64)>>,
+}
+
+/// For how long all of a thread's groups are surely within their limits. Most of its calls then need not visit them.
+#[derive(Clone, Copy, Default)]
+pub struct Leeway {
+    epoch: u64,
+    /// By the member's CPU time.
+    until_ns: u64,
+    most_buffered_bytes: u64,
+}
+
+impl Leeway {
+    #[inline]
+    pub(super) fn holds(thread: &Thread) -> bool {
+        let Self { epoch, until_ns, most_buffered_bytes } = thread.memory_leeway.get();
+        sched::used_ns() < until_ns
+            && epoch == EPOCH.get()
+            && system::buffered_bytes() as u64 <= most_buffered_bytes
+            && !timer::has_ticked()
+            && !sched::is_following()
+    }
+
+    /// Works it out from the groups' last measurements.
+    pub(super) fn renew(thread: &Thread) {
+        let sooner = |until_ns: u64, group: Rc<Cgroup>| {
+            let (last, room_ns) = group.room_ns(group.lowest_limit()?.checked_sub(BUFFERS_SLACK_BYTES)?)?;
+            Some(until_ns.min(last.used_ns + room_ns.checked_sub(LONGEST_LAP_NS)?))
+        };
+        let until_ns = limited_groups(thread.task.cgroup.borrow().clone()).try_fold(u64::MAX, sooner).unwrap_or(0);
+        let most_buffered_bytes = system::buffered_bytes() as u64 + BUFFERS_SLACK_BYTES;
+        thread.memory_leeway.set(Self { epoch: EPOCH.get(), until_ns, most_buffered_bytes });
+    }
+
+    /// Call it when a group has been charged, or its limits or its processes have changed.
+    pub(super) fn end_all() {
+        EPOCH.update(|epoch| epoch + 1);
+    }
 }
 
 impl Growth {
@@ -84,11 +128,16 @@ impl Cgroup {
         Some(self.measure_growth(grower, limit))
     }
 
+    /// Its last measurement, and the least time in which it could go from there to a limit.
+    #[inline]
+    fn room_ns(&self, limit: u64) -> Option<(Measurement, u64)> {
+        let last = self.memory.growth.last.get()?;
+        Some((last, limit.checked_sub(last.bytes + self.kept_bytes())? / MOST_BYTES_PER_NS))
+    }
+
     #[inline]
     fn is_surely_within(&self, limit: u64, host_ns: &HostTime) -> bool {
-        let Some(last) = self.memory.growth.last.get() else { return false };
-        let Some(room_bytes) = limit.checked_sub(last.bytes + self.kept_bytes()) else { return false };
-        let room_ns = room_bytes / MOST_BYTES_PER_NS;
+        let Some((last, room_ns)) = self.room_ns(limit) else { return false };
         if room_ns > LONGEST_LAP_NS && timer::has_ticked() {
             meter::lap();
             sched::book_laps();
@@ -134,6 +183,7 @@ impl Cgroup {
 
     pub(in crate::cgroup) fn forget_measurement(&self) {
         self.memory.growth.last.set(None);
+        Leeway::end_all();
     }
 }
 
@@ -142,6 +192,7 @@ impl Cgroup {
 pub fn note_switch(from: &Task) {
     if !sched::is_following()
         && let Some(thread) = from.owner::<Thread>()
+        && !Leeway::holds(&thread)
     {
         let host_ns = host_time();
         limited_groups(thread.task.cgroup.borrow().clone()).for_each(|it| _ = it.look(Some(&thread), 0, &host_ns));

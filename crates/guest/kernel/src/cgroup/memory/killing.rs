@@ -5,7 +5,7 @@
 //!
 //! What is [found](super::growth) takes effect only at points that a replay has too, and each such effect is logged.
 
-use super::{Cgroup, Event, Kind, delay, growth, limited_groups};
+use super::{Cgroup, Event, Kind, Leeway, delay, growth, limited_groups};
 use crate::{
     cgroup, machine,
     prelude::*,
@@ -144,8 +144,15 @@ fn watcher(thread: &Thread, occasion: Occasion, offset: u64) -> u64 {
 
 #[inline]
 fn judge_own(thread: &Thread, occasion: Occasion, request: Option<&Request>) -> u64 {
+    if request.is_none() && Leeway::holds(thread) { u64::MAX } else { judge_groups(thread, occasion, request) }
+}
+
+#[inline(never)]
+fn judge_groups(thread: &Thread, occasion: Occasion, request: Option<&Request>) -> u64 {
     let group = thread.task.cgroup.borrow().clone();
-    judge(thread, group, occasion, request)
+    let lacking_bytes = judge(thread, group, occasion, request);
+    Leeway::renew(thread);
+    lacking_bytes
 }
 
 /// Kills until a group and those above it are within their limits. Unless it is a replay, it gives what was last lacking.

@@ -7,7 +7,7 @@ mod killing;
 
 pub use charge::{Charge, Kind, measure_shrunk_groups, running_group};
 pub use delay::Delay;
-pub use growth::{is_far_past_cap, note_switch};
+pub use growth::{Leeway, is_far_past_cap, note_switch};
 pub use killing::{Request, Room, await_room, enforce, enforce_before_blocking, enforce_in_burst, make_room, note_end};
 
 use super::{Cgroup, Controllers};
