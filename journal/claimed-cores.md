@@ -32,7 +32,7 @@ All figures are from a debug build on six cores of a VM whose 32 cores had a loa
 That was one run, of the build in which members sleep.
 
 **Claimed cores must really be free.** Each hand-off to a crowded core can wait for a neighbour's whole slice, so six such cores were three times slower than one.
-We guessed that the watcher's yields were to blame, and let members sleep while their lane was losing time (committed, then reverted). That was no better, so a sleeper seems to wait for the slice too. We did not trace it.
+We guessed that the watcher's yields were to blame, and let members sleep while their lane was losing time (27e3dc89, then reverted). That was no better, so a sleeper seems to wait for the slice too. We did not trace it.
 
 ## What guests see
 
