@@ -16,6 +16,8 @@
 
 Each member still has all names in its `/etc/hosts`. That is a square, but a small one: a sleeping member took 0.8 MiB among 250 and 0.7 MiB among 1,000.
 
+1,000 Serf agents ran their first 1.2 s in 63 s on six crowded cores, and replayed to the same digest in 62 s. At 0.3 s a fork took 22 s, a save 54 s, and a start from that 8 s. They were not run any further.
+
 **One square is left, in a fork.** The sandbox's init clears each member and its copy of the other's files, and lists all the cluster's processes four times for that.
 On a crowded machine a fork of 100 members took 0.4 s, and one of 1,000 took 18 to 20 s, of which three quarters of the samples were that listing. A save forks too. The listing is what makes the audit safe, so we did not shorten it in haste.
 Auditing all members of a fork in one request would need only two listings.
