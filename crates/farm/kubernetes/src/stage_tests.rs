@@ -1,7 +1,7 @@
 //! Which stages an edit of a project leaves, from its files to their keys.
 
 use super::*;
-use lockstep_episode::{GuestFile, Loader, Programs, SharedPoint, Source};
+use lockstep_episode::{Episode, GuestFile, Loader, Programs, SharedPoint, Source};
 use lockstep_oci::Images;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
