@@ -90,6 +90,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Netfilter](netfilter.md)
 - [The kubeadm example](kubeadm.md)
 - [A Kubernetes cluster as one table](kubernetes-table.md)
+- [What a Kubernetes episode need not do](kubernetes-speed.md)
 - [Stages](stages.md)
 - [Leaving the cluster of shell scripts](leaving-the-shell-cluster.md)
 - [A node as an image](kubernetes-node-image.md)

@@ -4,7 +4,7 @@ The aim is a cluster that is easier than kind, on which a team's own suite runs 
 
 | what | advice |
 |---|---|
-| Each image stored once for all nodes | Each node that pulls keeps the layers and their unpacked files. Unpack on the host, give the folders to nodes as `files`, and register them as the cluster's own layer is. Nodes would then need files that come after their boot. |
+| Each image stored once for all nodes | Each node that pulls keeps the unpacked files. Unpack on the host, give the folders to nodes as `files`, and register them as the cluster's own layer is. Nodes would then need files that come after their boot. |
 | Smaller results | A result holds 380 MB: the nodes' image, and `kubectl` and `helm` once more. The test could take those two from the image. |
 | IPv6 alone, and settings of containerd other than mirrors | `enable_cdi` is the one that public kind files asked for. |
 | Kubernetes 1.35 and later | conda-forge had none, and lacks many patch releases that kind files name. `patches.rs` can already write `v1beta4`, and should do so by the release. |
