@@ -1,6 +1,6 @@
 # What the kernel pays for first touches
 
-**The aim** was to take 40% off the engine's own cost in kubeadm episodes, together with the work on places. **This half missed it.**
+**The aim** was to take 40% off the engine's own cost in kubeadm episodes, together with the work on places. **This half missed it:** it takes a quarter off the guest kernel, which is about an eighth of the engine, for a gain of about 1.06.
 Figures are from an EPYC VM of family 25 with Linux 7.3 and no hardware counters, at a load of 40 to 100 on 32 cores.
 
 ## The yardstick
@@ -49,9 +49,9 @@ Two thirds of such a miss is finding the page. Each process has its own page tab
 |---|---|---|
 | aad84e86 | 1.88, 1.86 | 2.43, 2.43, 2.43 |
 | small blocks together, on small pages | | 2.44 |
-| **those, the statics, the code and the constants in huge pages** | **1.80, 1.80** | **2.26, 2.32, 2.30** |
+| **those, the statics, the code and the constants in huge pages** (86de7e6a) | **1.80, 1.80** | **2.26, 2.32, 2.30** |
 | and prefetching (reverted) | 1.81 | 2.33 |
-| aad84e86 with **cold blocks moved out of busy functions** | | **2.37** |
+| aad84e86 with **cold blocks moved out of busy functions** (e9e9764e) | | **2.37** |
 
 **Huge pages give 1.04 and 1.06,** and take an eighth to a sixth off the kernel. [An earlier trial](cost-of-a-turn.md#what-lost) gained 1.02 on etcd, whose members are one process each.
 It asked for the first 4 MB of one heap, in which each thread's stack takes 128 KiB, so that a node's objects lie over 10 to 25 MB. Now blocks of up to a page have the first 32 MB to themselves, with the statics in front.
@@ -62,11 +62,27 @@ The sandbox now refuses only the huge pages that were not asked for. That needs 
 
 A program's libraries are now listed in one host call for each run of neighbours, and not one for each segment. That was not timed by itself.
 
+Short processes gain nothing. In four races of `benches/interleave.py` each, huge pages gave a shell's loop 1.01 (0.94 to 1.03), and Sentinel 0.99 (0.98 to 1.02).
+
+## Together, with a new profile
+
+The old profile no longer applied to a thread's main loop, to the dispatch of calls or to `epoll_pwait`, which lay among the code that never runs.
+The later build below is 98e61a53's profile on a kernel with all that was kept, and with that day's new faults. It lacks the work on places. Its agent was a debug build, so these are the two kernels' samples for each of the programs'.
+
+| | small: guest kernel | host kernel | database: guest kernel | host kernel |
+|---|---|---|---|---|
+| aad84e86, three or four runs | 0.38 to 0.43 | 0.42 to 0.49 | 0.69 to 0.72 | 0.62 to 0.65 |
+| huge pages, two or three runs | 0.33 to 0.34 | 0.40 to 0.41 | 0.59 | 0.59 to 0.64 |
+| all, one run | 0.29 | 0.40 | 0.52 | 0.63 |
+
+Against the best runs of aad84e86, and with its agent's share, that is **1.06 for the small episode and 1.08 for the database.** The database is in the profile's training, and the small episode is not.
+The new profile was not timed apart from the moved blocks. No whole suite was timed, and nothing on a quiet host. The profile was then made once more at d9e1ed65, and that one was not timed.
+
 ## What lost
 
 | design | result |
 |---|---|
-| **Prefetching.** At a wake-up the kernel asked for the task, its thread, its registers and its latest frames, and then for whatever any word of those pointed at. It also asked for the busy statics at each turn, and for the program's code, stack and thread storage. (PREFETCH) | Nothing, as above. The two functions that asked gained a point of samples, which the rest gave back. Huge pages had already taken the dear part of each miss, and most words of a frame are stale. |
+| **Prefetching.** At a wake-up the kernel asked for the task, its thread, its registers and its latest frames, and then for whatever any word of those pointed at. It also asked for the busy statics at each turn, and for the program's code, stack and thread storage. (f346dc54) | Nothing, as above. The two functions that asked gained a point of samples, which the rest gave back. Huge pages had already taken the dear part of each miss, and most words of a frame are stale. |
 | An `eventfd` in place of a futex, in a bare ring of 20 processes | 3.9 and 4.4 µs a switch, against 5.1 and 4.1. A yield between two takes 1.7, and a plain host call 0.2. |
 | A time slice of 100 ms, in case each wake-up set the host's timer | 4.8 and 4.3 µs in that ring. It does not. |
 | Programs' code in huge pages | Not shown. A tmpfs with `huge=within_size` got few on this crowded host. Most of Kubernetes' programs are also loaded at `0x555555554000`, where no huge page of their file can lie, and wires cut up the first 2 MB of each. |
