@@ -5,7 +5,7 @@ import sys
 import time
 from typing import Any
 
-import psycopg2
+import psycopg2  # type: ignore[import-untyped]
 
 acknowledged: set[int] = set()
 connections: list[Any] = []
