@@ -34,4 +34,4 @@ The first version held only packets for other namespaces. Routing takes a pod's 
 A partition of the primary from the operator, written by hand, also loses a write. About one draw in 144 is that fault. Half of all draws are `delete`, `evict` and `kill`, which differ little here, and the search saw no pod's log to steer by.
 A twin that waits for its primary and never fails over gave no failure in 169 branches, of which 17 missed a fault. All three searches had the first version of the delay.
 
-**Limits.** A guest's request returns when the hunt begins, and not when it has hit. A search counts an aimed fault as having acted if it found targets, even if the plain fault then met no request; that branch is still `untried`.
+**Limits.** A guest's request returns when the hunt begins, and not when it has hit.

@@ -267,6 +267,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [empty-ports-in-an-override-make-a-server-a-job](empty-ports-in-an-override-make-a-server-a-job.md) | `ports: []` in an override made a server a job | mended |
 | [end-cuts-an-assertion-and-spoils-the-pass](end-cuts-an-assertion-and-spoils-the-pass.md) | The cluster's own stop cut an assertion, and spoiled the pass | mended |
 | [end-of-a-pipe-waits-for-a-nicer-reader](end-of-a-pipe-waits-for-a-nicer-reader.md) | A pipe's end waited for a nicer reader | mended |
+| [end-of-one-pod-fault-ends-another](end-of-one-pod-fault-ends-another.md) | The end of a pod's freeze or drain did not restore what was there | mended |
 | [ended-charge-passes-as-busy](ended-charge-passes-as-busy.md) | Idle time after a fault passed as busy, with no warp on record | mended |
 | [ended-cluster-loses-its-files-before-retention](ended-cluster-loses-its-files-before-retention.md) | An ended cluster's uploads were deleted before its results | mended |
 | [ended-disk-stall-goes-on-in-real-time](ended-disk-stall-goes-on-in-real-time.md) | A flush went on after its slow disk was well again | mended |
@@ -314,6 +315,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-label-loses-the-logs-beginning](failed-label-loses-the-logs-beginning.md) | A log whose label could not be written never noted its beginning | mended |
 | [failed-print-before-a-signal-loses-results](failed-print-before-a-signal-loses-results.md) | A verdict that could not be printed ended the saving of results | mended |
 | [failed-read-opens-a-prot-none-mapping](failed-read-opens-a-prot-none-mapping.md) | A failed read opened a `PROT_NONE` mapping | mended |
+| [failed-recovery-action-passes](failed-recovery-action-passes.md) | A run passed though its recovery action had failed | mended |
 | [failed-restore-says-untruly-that-it-changed-nothing](failed-restore-says-untruly-that-it-changed-nothing.md) | A restore that failed on a damaged log said untruly that it had changed nothing | mended |
 | [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | mended |
 | [failed-test-command-is-two-findings](failed-test-command-is-two-findings.md) | A failed test command was two findings | mended |
@@ -488,6 +490,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [init-job-excuses-a-dead-server](init-job-excuses-a-dead-server.md) | An init job excused a server that died at once | mended |
 | [inotify-misses-a-write-that-keeps-its-time](inotify-misses-a-write-that-keeps-its-time.md) | `inotify` missed a write that kept its time | mended |
 | [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | mended |
+| [aimed-fault-that-meets-no-request-counts-as-tried](aimed-fault-that-meets-no-request-counts-as-tried.md) | A sweep passed though one kind of its aimed faults had never acted | mended |
 | [make-kept-a-stale-file-in-a-step](make-kept-a-stale-file-in-a-step.md) | An install step's `make` kept a stale file | mended |
 | [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | mended |
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
@@ -761,6 +764,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [planned-cut-of-an-unused-port-passes](planned-cut-of-an-unused-port-passes.md) | A planned cut of an unused port passed | mended |
 | [plugin-drops-what-tear-down-returns](plugin-drops-what-tear-down-returns.md) | The plugin dropped what a `tearDown` returned | mended |
 | [plugin-keeps-a-test-case-alive](plugin-keeps-a-test-case-alive.md) | The plugin keeps a `TestCase` alive after its test | mended |
+| [pod-partition-that-meets-no-packet-passes](pod-partition-that-meets-no-packet-passes.md) | A pod's partition or link that met no packet passed | mended |
 | [podman-login-is-not-found](podman-login-is-not-found.md) | Podman's login was not found | mended |
 | [pods-example-fails-by-chance](pods-example-fails-by-chance.md) | The example of pods failed by chance, in two ways | mended |
 | [pods-false-assertion-passes](pods-false-assertion-passes.md) | A pod's false assertion passed | mended |

@@ -39,6 +39,7 @@ def fault(**keys: object) -> None:
     """Asks for a fault, with the keys of a ``[[fault]]``, and returns once it is in force.
 
     For example ``fault(kill="etcd0", lose_unsynced=True)``. A key that is ``None`` is left out.
+    A fault for pods, a member's own action and one that must ask for a role have only begun when this returns.
     The episode must set ``guest_faults``.
     """
     line = _toml_pairs(keys)

@@ -273,7 +273,10 @@ class Cluster:
     # Faults. Each returns once it is in force, with the cluster time of that.
 
     def fault(self, action: str, *, optional: bool = False) -> float:
-        """Any action as an episode file has it, such as ``kill = "etcd0"``. An ``optional`` one need not act."""
+        """Any action as an episode file has it, such as ``kill = "etcd0"``. An ``optional`` one need not act.
+
+        A fault for pods, a member's own action and one that must ask for a role have only begun when this returns.
+        """
         action += ", optional = true" * optional
         self._since_ns = int(self._call("POST", "/faults", {"action": action})["clock_ns"])
         return self._since_ns / 1e9

@@ -133,3 +133,41 @@ fn each_fault_for_pods_acts_as_kubernetes_and_the_pods_see_it_and_is_undone() {
         scratch.record("pods").events.into_iter().filter(|it| it.text.ends_with(" pod default/db-0 on kind-worker"));
     assert_eq!(named.count(), 11);
 }
+
+#[test]
+fn a_fault_for_pods_must_meet_a_packet_or_an_unfrozen_pod_and_its_end_restores_what_was_there() {
+    let (scratch, episode) = (Scratch::with_node_images(), repository("crates/cli/tests/kubernetes_pods/idle.toml"));
+    scratch.lockstep(&["run", episode.to_str().unwrap(), "--out", "out"]).exits(1);
+    for (branch, why) in [("quiet", "no packet met it"), ("unended", "had met a packet"), ("twice", "was not frozen")] {
+        let report = scratch.report(&format!("idle.{branch}"));
+        assert!(report["outcome"] == "incomplete" && report["reason"].as_str().unwrap().contains(why), "{report}");
+    }
+    let report = scratch.report("idle.restores");
+    assert_eq!(report["outcome"], "pass", "{report}");
+}
+
+#[test]
+fn a_recovery_action_that_fails_or_cannot_run_is_no_pass() {
+    let db = format!("{DB}actions.stuck = {{ run = ['true'], undo = ['sh', '-c', 'echo no way back; exit 4'] }}\n");
+    let stuck = "run = { member = 'db1', action = 'stuck' }\nlasting = '3s'";
+    let scratch = Scratch::new();
+    for (planned, why) in [
+        (&[(1, stuck)][..], "db1 could not undo `stuck` (no way back, exit code 4)"),
+        (&[(1, stuck), (2, "kill = 'db1'")], "db1 could not undo `stuck` (it was off)"),
+    ] {
+        scratch.run(&(judge(9) + &db + &faults(planned)), &[]).exits(1);
+        let report = scratch.report("episode");
+        assert!(report["outcome"] == "incomplete" && report["reason"].as_str().unwrap().contains(why), "{report}");
+    }
+    scratch.run(&(judge(9) + &db + &faults(&[(1, &format!("{stuck}\noptional = true"))])), &[]).exits(0);
+}
+
+#[test]
+fn a_sweep_is_no_pass_if_its_aimed_faults_of_one_kind_find_targets_but_never_a_request() {
+    let sweep = "[[sweep]]\ncount = 12\nfaults = 1\ngap = ['1s', '2s']\nlasting = ['1s', '2s']\npick = 'asked'
+        members = ['db1']\nactions = ['freeze', 'slow_lookup']";
+    let scratch = Scratch::new();
+    let ran = scratch.run(&format!("seed = 1\nfork_at = '11s'\n{}{DB}{sweep}", judge(19)), &[]).exits(1);
+    let said = ran.stdout + &ran.stderr;
+    assert!(said.contains("slow_lookup asked") && !said.contains("freeze asked"), "{said}");
+}

@@ -215,12 +215,17 @@ pub fn met<'a>(episode: &Episode, record: &'a Record) -> impl Fn(&Fault) -> bool
 }
 
 fn did_nothing(Fault { at_ns, action, .. }: &Fault, record: &Record) -> bool {
+    let lists_it = |member: &lockstep_record::MemberRecord| {
+        let since = &member.idle_faults[member.idle_faults.partition_point(|idle| idle.at_ns < *at_ns)..];
+        since.iter().take_while(|idle| idle.at_ns == *at_ns).any(|idle| idle.action == action.name())
+    };
+    if action.aimed().is_some() {
+        return record.members.iter().any(lists_it);
+    }
     let Some(member) = record.members.get(usize::from(action.member().unwrap_or(0))) else { return false };
-    let since = &member.idle_faults[member.idle_faults.partition_point(|idle| idle.at_ns < *at_ns)..];
     // Results that an earlier version stored have only the notice.
     let is_its_notice = |notice: &Notice| notice.at_ns == *at_ns && notice.text.contains("` did nothing");
-    since.iter().take_while(|idle| idle.at_ns == *at_ns).any(|idle| idle.action == action.name())
-        || member.idle_faults.is_empty() && member.notices.iter().any(is_its_notice)
+    lists_it(member) || member.idle_faults.is_empty() && member.notices.iter().any(is_its_notice)
 }
 
 /// A cluster runs on for a moment after its last verdict member is done, and what happens then is never checked.

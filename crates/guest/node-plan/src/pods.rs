@@ -5,6 +5,8 @@ use std::net::IpAddr;
 
 /// The argument after this is an [`Errand`], as JSON.
 pub const FLAG: &str = "--pods";
+/// The last line of an errand that has found that a packet has met a delay or a table.
+pub const MET: &str = "a packet has met it";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -15,6 +17,7 @@ pub enum Errand {
         namespace: Option<String>,
         peers: Option<String>,
         with_volumes: bool,
+        with_cordons: bool,
     },
     Delete {
         namespace: String,
@@ -40,7 +43,7 @@ pub enum Errand {
         uid: String,
         is_frozen: bool,
     },
-    /// Adds to the delay of all that the pod sends.
+    /// Adds to the delay of all that the pod sends. One that takes from it may print [`MET`].
     Delay {
         uid: String,
         by_ns: i64,
@@ -52,8 +55,15 @@ pub enum Errand {
         far: Far,
         share: f64,
     },
-    /// Removes such a table.
+    /// Removes such a table, and may print [`MET`].
     Pass {
+        table: u32,
+    },
+    /// These end once a packet has met the delay or the table.
+    AwaitDelayed {
+        uid: String,
+    },
+    AwaitFiltered {
         table: u32,
     },
 }
@@ -70,6 +80,8 @@ pub struct Found {
     /// In the order of their namespaces and names.
     pub pods: Vec<Pod>,
     pub peers: Vec<IpAddr>,
+    /// The names of such nodes.
+    pub cordoned: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -76,15 +76,21 @@ pub struct Containers {
     uid: String,
     /// Its node, unless that is this member.
     node: Option<String>,
+    may_be_gone: bool,
 }
 
 impl Containers {
     pub fn here(uid: String) -> Self {
-        Self { uid, node: None }
+        Self { uid, node: None, may_be_gone: false }
+    }
+
+    /// It is then no error if none of them runs.
+    pub fn or_none(self) -> Self {
+        Self { may_be_gone: true, ..self }
     }
 
     fn of(pod: &Pod) -> Self {
-        Self { uid: runtime_uid(pod), node: Some(node_of(pod).to_owned()) }
+        Self { uid: runtime_uid(pod), node: Some(node_of(pod).to_owned()), may_be_gone: false }
     }
 
     async fn ctr(&self, arguments: &[&str]) -> Result<String> {
@@ -101,7 +107,8 @@ impl Containers {
             [name, pid, "RUNNING"] if own.lines().any(|it| it == name) => Some((name.to_owned(), pid.to_owned())),
             _ => None,
         }));
-        ensure!(!tasks.is_empty(), "it has no running {kind} on {}", self.node.as_deref().unwrap_or("its node"));
+        let node = self.node.as_deref().unwrap_or("its node");
+        ensure!(self.may_be_gone || !tasks.is_empty(), "it has no running {kind} on {node}");
         Ok(tasks)
     }
 

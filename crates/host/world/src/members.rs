@@ -6,7 +6,7 @@ use super::{
 use crate::{Activity, Inbox, Trouble};
 use lockstep_api::MemberState;
 use lockstep_device::{Boot, Date, NEVER, ToGuest, sdk};
-use lockstep_episode::{Action, Computing, DEFAULT_PATH, Warp};
+use lockstep_episode::{Computing, DEFAULT_PATH, Warp};
 use lockstep_record::{Assertion, Cause, EventKind, IdleFault, MemberRecord, Notice};
 use serde::{Deserialize, Serialize};
 
@@ -128,19 +128,16 @@ impl Member {
         }
     }
 
-    pub(super) fn count_idle_fault(&mut self, at_ns: u64, action: &Action) {
+    pub(super) fn count_idle_fault(&mut self, fault: IdleFault) {
         let idle = &mut self.record.idle_faults;
         if idle.len() < MAX_EVENTS {
-            idle.insert(
-                idle.partition_point(|it| it.at_ns <= at_ns),
-                IdleFault { at_ns, action: action.name().to_owned() },
-            );
+            idle.insert(idle.partition_point(|it| it.at_ns <= fault.at_ns), fault);
         }
     }
 
-    pub(super) fn uncount_idle_fault(&mut self, at_ns: u64, action: &Action) {
+    pub(super) fn uncount_idle_fault(&mut self, fault: &IdleFault) {
         let idle = &mut self.record.idle_faults;
-        let its = idle.iter().rposition(|idle| idle.at_ns == at_ns && idle.action == action.name());
+        let its = idle.iter().rposition(|idle| idle == fault);
         its.into_iter().for_each(|index| drop(idle.remove(index)));
     }
 

@@ -222,7 +222,7 @@ impl Generator for Files {
                 Some(file.closed_by(move |is_told| closing.close(is_told)).entry())
             }
             b"lockstep_guest.py" => Some(text(|| Ok(DRIVER_LIBRARY.into()))),
-            b".delay" => Some(empty.writable(crate::net::add_delay).entry()),
+            b".delay" => Some(Text::new(crate::net::has_delayed).writable(crate::net::add_delay).entry()),
             b"shutdown-first" => Some(empty.writable(|_| machine::let_caller_shut_down_first()).entry()),
             _ => None,
         }

@@ -13,6 +13,8 @@ const MOST_PACKETS: usize = 1000;
 
 pub(super) struct Delay {
     by_ns: Cell<u64>,
+    /// Since the delay was last raised.
+    has_held: Cell<bool>,
     /// In the order in which they were sent, each with the time at which it goes on.
     held: RefCell<VecDeque<(u64, Destination, Vec<u8>)>>,
     timer: Timer,
@@ -21,7 +23,7 @@ pub(super) struct Delay {
 impl Delay {
     /// The timer is to call [`release`](Self::release).
     pub fn new(timer: Timer) -> Self {
-        Self { by_ns: Cell::new(0), held: RefCell::default(), timer }
+        Self { by_ns: Cell::new(0), has_held: Cell::new(false), held: RefCell::default(), timer }
     }
 
     #[inline]
@@ -31,6 +33,7 @@ impl Delay {
 
     pub fn hold(&self, to: Destination, packet: Vec<u8>) {
         let (mut held, due_ns) = (self.held.borrow_mut(), clock::now().saturating_add(self.by_ns.get()));
+        self.has_held.set(true);
         if held.is_empty() {
             self.timer.set(due_ns);
         }
@@ -55,6 +58,13 @@ pub fn add_delay(text: &str) -> Result<()> {
     if !super::may(CAP_NET_ADMIN) {
         return Err(Errno::EPERM);
     }
-    ns::current().net.network.delay.by_ns.update(|delay_ns| delay_ns.saturating_add_signed(by_ns));
+    let delay = &ns::current().net.network.delay;
+    delay.by_ns.update(|delay_ns| delay_ns.saturating_add_signed(by_ns));
+    delay.has_held.update(|has_held| has_held && by_ns <= 0);
     Ok(())
+}
+
+/// A read of that file: 1 if a packet has been held since the delay was last raised, and else 0.
+pub fn has_delayed() -> Result<Vec<u8>> {
+    Ok(if ns::current().net.network.delay.has_held.get() { b"1" } else { b"0" }.into())
 }

@@ -18,7 +18,7 @@ mod socket;
 mod unix;
 
 pub use cuts::hear_cut;
-pub use delay::add_delay;
+pub use delay::{add_delay, has_delayed};
 pub use names::{power_on, set_absent, set_lookup_fault, set_moves, update_hosts};
 pub use netlink::Cookie;
 pub use network::{Network, flush, is_sending, power_off, quiet_acks, receive, reseed, reset_connections};

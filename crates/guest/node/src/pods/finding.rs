@@ -2,7 +2,7 @@
 
 use super::plainly;
 use anyhow::Result;
-use k8s_openapi::api::core::v1::{PersistentVolume, Pod};
+use k8s_openapi::api::core::v1::{Node, PersistentVolume, Pod};
 use kube::{Api, Client, ResourceExt, api::ListParams};
 use lockstep_node_plan::pods::{self, Found};
 use std::net::IpAddr;
@@ -13,6 +13,7 @@ pub async fn find(
     namespace: Option<String>,
     peers: Option<String>,
     with_volumes: bool,
+    with_cordons: bool,
 ) -> Result<Found> {
     let list = async |api: Api<Pod>, labels: &str| {
         let unfinished = ListParams::default().labels(labels).fields("status.phase!=Succeeded,status.phase!=Failed");
@@ -24,6 +25,11 @@ pub async fn find(
     let mut found = Found::default();
     if let Some(labels) = peers {
         found.peers.extend(list(Api::all(client.clone()), &labels).await?.iter().flat_map(addresses));
+    }
+    if with_cordons {
+        let cordoned = ListParams::default().fields("spec.unschedulable=true");
+        let nodes = Api::<Node>::all(client.clone()).list(&cordoned).await.map_err(plainly)?;
+        found.cordoned.extend(nodes.iter().map(Node::name_any));
     }
     let volumes = match with_volumes {
         true => Api::<PersistentVolume>::all(client).list(&ListParams::default()).await.map_err(plainly)?.items,

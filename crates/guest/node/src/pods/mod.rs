@@ -1,4 +1,6 @@
-//! Carries out the parts of a fault for pods. An exit with 0 is the evidence that it has acted.
+//! Carries out the parts of a fault for pods. An exit with 0 is the evidence that a part is done.
+//!
+//! One that ends a fault succeeds if the pod is gone, since nothing is then left to restore.
 
 mod finding;
 mod packets;
@@ -21,8 +23,8 @@ pub async fn run(plan: &Plan, errand: Errand) -> Result<()> {
     let connect = async || api::connect(cluster).await.context("the cluster is not up yet");
     let pods = |client: Client, namespace: &str| Api::<Pod>::namespaced(client, namespace);
     match errand {
-        Errand::Find { labels, namespace, peers, with_volumes } => {
-            let found = finding::find(connect().await?, &labels, namespace, peers, with_volumes).await?;
+        Errand::Find { labels, namespace, peers, with_volumes, with_cordons } => {
+            let found = finding::find(connect().await?, &labels, namespace, peers, with_volumes, with_cordons).await?;
             println!("{}", serde_json::to_string(&found)?);
         }
         Errand::Delete { namespace, name, uid } => {
@@ -38,10 +40,12 @@ pub async fn run(plan: &Plan, errand: Errand) -> Result<()> {
         }
         Errand::Uncordon { node } => kubectl(&["uncordon", &node]).await?,
         Errand::Kill { uid } => Containers::here(uid).signal("KILL").await?,
-        Errand::Freeze { uid, is_frozen } => {
-            Containers::here(uid).signal(if is_frozen { "STOP" } else { "CONT" }).await?
-        }
-        Errand::Delay { uid, by_ns } => packets::delay(&Containers::here(uid), by_ns).await?,
+        Errand::Freeze { uid, is_frozen: true } => Containers::here(uid).signal("STOP").await?,
+        Errand::Freeze { uid, is_frozen: false } => Containers::here(uid).or_none().signal("CONT").await?,
+        Errand::Delay { uid, by_ns: by_ns @ 0.. } => packets::delay(&Containers::here(uid), by_ns).await?,
+        Errand::Delay { uid, by_ns } => packets::delay(&Containers::here(uid).or_none(), by_ns).await?,
+        Errand::AwaitDelayed { uid } => packets::await_delayed(&Containers::here(uid)).await?,
+        Errand::AwaitFiltered { table } => packets::await_filtered(table).await?,
         Errand::Drop { table, addresses, far, share } => packets::drop_some(table, &addresses, &far, share).await?,
         Errand::Pass { table } => packets::pass(table).await?,
     }

@@ -8,15 +8,21 @@ use crate::{
     programs::{ask, command},
 };
 use anyhow::Result;
-use lockstep_node_plan::pods::Far;
-use std::{fs::File, net::IpAddr, os::fd::AsFd};
+use lockstep_node_plan::pods::{Far, MET};
+use std::{
+    fs::File,
+    net::IpAddr,
+    os::fd::AsFd,
+    time::{Duration, Instant},
+};
 
 const MILLION: f64 = 1e6;
+const DELAY: &str = "/run/lockstep/.delay";
 
 pub async fn drop_some(table: u32, addresses: &[IpAddr], far: &Far, share: f64) -> Result<()> {
     let verdict = match (share * MILLION).ceil() {
-        MILLION.. => "drop".to_owned(),
-        parts => format!("numgen random mod {MILLION} < {parts} drop"),
+        MILLION.. => "counter drop".to_owned(),
+        parts => format!("counter numgen random mod {MILLION} < {parts} drop"),
     };
     let (mut arriving, mut leaving, mut passing) = <(String, String, String)>::default();
     for own in addresses {
@@ -38,23 +44,61 @@ pub async fn drop_some(table: u32, addresses: &[IpAddr], far: &Far, share: f64) 
     }
     let chains = [("input", arriving), ("output", leaving), ("forward", passing)]
         .map(|(hook, rules)| format!("chain on_{hook} {{\ntype filter hook {hook} priority filter - 10;\n{rules}}}\n"));
-    nft(&format!("table inet lockstep_fault_{table} {{\n{}}}\n", chains.concat())).await
+    nft(&format!("table inet lockstep_fault_{table} {{\n{}}}\n", chains.concat())).await.map(drop)
 }
 
 /// The first line lets the second succeed even if a boot has removed the table.
 pub async fn pass(table: u32) -> Result<()> {
-    nft(&format!("table inet lockstep_fault_{table}\ndelete table inet lockstep_fault_{table}\n")).await
+    if has_filtered(table).await.unwrap_or(false) {
+        println!("{MET}");
+    }
+    nft(&format!("table inet lockstep_fault_{table}\ndelete table inet lockstep_fault_{table}\n")).await.map(drop)
 }
 
-async fn nft(rules: &str) -> Result<()> {
-    ask(&mut command("nft", &["--file", "-"]), rules.as_bytes()).await.map(drop)
+pub async fn await_filtered(table: u32) -> Result<()> {
+    poll(async || has_filtered(table).await).await
 }
 
-/// It leaves this thread in the pod's network.
+async fn has_filtered(table: u32) -> Result<bool> {
+    let rules = nft(&format!("list table inet lockstep_fault_{table}\n")).await?;
+    Ok(rules.split("counter packets ").skip(1).any(|count| !count.starts_with('0')))
+}
+
+async fn nft(rules: &str) -> Result<String> {
+    ask(&mut command("nft", &["--file", "-"]), rules.as_bytes()).await
+}
+
 pub async fn delay(pod: &Containers, by_ns: i64) -> Result<()> {
-    for (_, pid) in pod.tasks("sandbox").await? {
-        rustix::thread::move_into_link_name_space(File::open(format!("/proc/{pid}/ns/net"))?.as_fd(), None)?;
-        std::fs::write("/run/lockstep/.delay", by_ns.to_string())?;
+    if enter_network(pod).await? {
+        std::fs::write(DELAY, by_ns.to_string())?;
+        if has_delayed()? {
+            println!("{MET}");
+        }
+    }
+    Ok(())
+}
+
+pub async fn await_delayed(pod: &Containers) -> Result<()> {
+    enter_network(pod).await?;
+    poll(async || has_delayed()).await
+}
+
+fn has_delayed() -> Result<bool> {
+    Ok(std::fs::read(DELAY)? == b"1")
+}
+
+/// Moves this thread into the pod's network, and says whether it has one.
+async fn enter_network(pod: &Containers) -> Result<bool> {
+    let Some((_, pid)) = pod.tasks("sandbox").await?.pop() else { return Ok(false) };
+    rustix::thread::move_into_link_name_space(File::open(format!("/proc/{pid}/ns/net"))?.as_fd(), None)?;
+    Ok(true)
+}
+
+/// It looks often at first, when a packet is likely, and later once a second.
+async fn poll(is_met: impl AsyncFn() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !is_met().await? {
+        tokio::time::sleep((start.elapsed() / 10).clamp(Duration::from_millis(100), Duration::from_secs(1))).await;
     }
     Ok(())
 }

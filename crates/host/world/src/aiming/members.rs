@@ -17,7 +17,7 @@ impl World {
                 return Err(format!("too few members had the role `{role}` for a minority: check its time"));
             }
             (Some(role), []) => {
-                let failure = self.failures(hunt).next().map(|(_, why)| format!("; {why}")).unwrap_or_default();
+                let failure = self.failures(hunt).next().map(|why| format!("; {why}")).unwrap_or_default();
                 return Err(format!(
                     "no member that was up had the role `{role}`{failure}: check the role and the time"
                 ));

@@ -18,22 +18,37 @@ use super::{
     life::{Author, Origin},
 };
 use lockstep_device::{NEVER, ToGuest, service::Errand};
-use lockstep_episode::{Action, Aimed, Fault, Quarry, units::format_duration};
-use lockstep_record::{Event, EventKind, FaultSource};
+use lockstep_episode::{Action, Aimed, Fault, PodAction, Quarry};
+use lockstep_node_plan::pods::MET;
+use lockstep_record::{Event, EventKind, FaultSource, IdleFault};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 const MOST_HUNTS: usize = 1000;
 /// Of an errand's output, if only its last line is wanted.
 const LAST_WORDS_BYTES: u32 = 400;
+const NO_PACKET: &str = "no packet met it: check its labels and `peers`, or make it last longer";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Aiming {
     hunts: Vec<Hunt>,
     last_id: u32,
     /// The plain faults that the caller has yet to apply.
-    due: VecDeque<(Fault, FaultSource)>,
+    due: VecDeque<Due>,
+    /// The last that it has taken.
+    #[serde(skip)]
+    taken: Option<Due>,
     holders: roles::Holders,
+    /// The `holds` of all hunts.
+    held: BTreeSet<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Due {
+    fault: Fault,
+    source: FaultSource,
+    /// The aimed fault that it carries out, unless it ends one.
+    aimed: Option<IdleFault>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,6 +59,10 @@ struct Hunt {
     stage: Stage,
     /// Those of this stage.
     errands: Vec<Sent>,
+    /// The errands that wait for a packet, once it has hit. It has acted when one of them succeeds.
+    witnesses: Vec<Step>,
+    /// What no other hunt may hit until this one has ended.
+    holds: Vec<String>,
     /// What is to end it.
     undoings: Vec<Step>,
     /// Who has asked for its end.
@@ -56,6 +75,7 @@ struct Hunt {
 enum Stage {
     Asking { until_ns: u64 },
     Hitting,
+    Watching,
     InForce,
     Undoing,
 }
@@ -88,6 +108,8 @@ struct Strike {
     /// What the record says of each that no plain fault names, and its member.
     titles: Vec<(String, u16)>,
     steps: Vec<Step>,
+    witnesses: Vec<Step>,
+    holds: Vec<String>,
     undoings: Vec<Step>,
 }
 
@@ -115,16 +137,27 @@ impl Hunt {
     }
 }
 
+/// What a record lists if this fault does nothing.
+pub(super) fn idle(Fault { at_ns, action, .. }: &Fault) -> IdleFault {
+    IdleFault { at_ns: *at_ns, action: action.name().to_owned() }
+}
+
 impl Aiming {
     pub fn next_tick_ns(&self) -> u64 {
         let deadline = |hunt: &Hunt| if let Stage::Asking { until_ns } = hunt.stage { until_ns } else { NEVER };
         self.hunts.iter().map(deadline).fold(NEVER, u64::min)
     }
 
-    /// The faults that had come due by a time, and of which it was not yet known whether they act.
-    pub fn undecided(&self, at_ns: u64) -> impl Iterator<Item = &Fault> {
+    /// The faults that had come due by a time, and of which it was not yet known whether they act. Each comes with what it lacked.
+    pub fn undecided(&self, at_ns: u64) -> impl Iterator<Item = (&Fault, &'static str)> {
         let is_open = move |hunt: &&Hunt| hunt.fault.at_ns <= at_ns && hunt.concluded_ns.is_none_or(|ns| ns > at_ns);
-        self.hunts.iter().filter(is_open).map(|hunt| &hunt.fault)
+        let lack = |hunt: &Hunt| if hunt.stage == Stage::Watching { "met a packet" } else { "acted" };
+        self.hunts.iter().filter(is_open).map(move |hunt| (&hunt.fault, lack(hunt)))
+    }
+
+    /// The aimed fault that this one carries out, while it is being applied. A search knows only the aimed one.
+    pub fn caller_of(&self, fault: &Fault) -> Option<IdleFault> {
+        self.taken.as_ref().filter(|due| due.fault == *fault)?.aimed.clone()
     }
 
     /// Those that only an errand can end.
@@ -143,7 +176,7 @@ impl Aiming {
             hunt.fault.action.aimed().is_some()
                 && super::possible::are_valid([&hunt.fault], members)
                 && hunt.errands.iter().all(|sent| is_member(&sent.member))
-                && hunt.undoings.iter().all(is_step)
+                && hunt.undoings.iter().chain(&hunt.witnesses).all(is_step)
         };
         self.due.is_empty() && self.hunts.iter().all(is_hunt)
     }
@@ -159,7 +192,8 @@ impl World {
         if self.aiming.due.is_empty() {
             self.tend_hunts(now_ns);
         }
-        self.aiming.due.pop_front()
+        self.aiming.taken = self.aiming.due.pop_front();
+        self.aiming.taken.as_ref().map(|due| (due.fault.clone(), due.source))
     }
 
     /// Takes in an aimed fault, or its end.
@@ -186,6 +220,8 @@ impl World {
             seed: action.aimed().and_then(|aimed| aimed.seed).map_or(drawn, u64::from),
             stage: Stage::Asking { until_ns: at_ns },
             errands: Vec::new(),
+            witnesses: Vec::new(),
+            holds: Vec::new(),
             undoings: Vec::new(),
             ender: None,
             concluded_ns: None,
@@ -226,7 +262,9 @@ impl World {
         for step in steps {
             match step {
                 Step::Fault(action) => {
-                    self.aiming.due.push_back((Fault { at_ns: now_ns, action, overlap: None, ..marks }, source));
+                    let fault = Fault { at_ns: now_ns, action, overlap: None, ..marks };
+                    let aimed = (hunt.stage == Stage::Hitting).then(|| idle(&hunt.fault));
+                    self.aiming.due.push_back(Due { fault, source, aimed });
                 }
                 Step::Errand { member, command, what } => {
                     let (id, life) = (self.next_aiming_id(), self.life(member));
@@ -291,44 +329,79 @@ impl World {
     fn tend(&mut self, hunt: &mut Hunt, now_ns: u64) {
         loop {
             self.give_up_errands(hunt, now_ns);
-            if hunt.errands.iter().any(|sent| sent.answer.is_none()) {
+            let is_witnessed = hunt.errands.iter().any(|sent| matches!(sent.answer, Some(Ok(_))));
+            if hunt.stage == Stage::Watching && (is_witnessed || hunt.ender.is_some()) {
+                for sent in hunt.errands.extract_if(.., |sent| sent.answer.is_none()) {
+                    self.tell(sent.member, now_ns, &ToGuest::KillErrand { id: sent.id });
+                }
+            } else if hunt.errands.iter().any(|sent| sent.answer.is_none()) {
                 return;
             }
             match hunt.stage {
                 Stage::Asking { .. } => match self.choose(hunt, now_ns) {
-                    Ok(Strike { titles, steps, undoings }) => {
+                    Ok(Strike { titles, steps, witnesses, holds, undoings }) => {
                         for (title, member) in titles {
                             self.record_aim(title, Some(member), hunt.source, now_ns);
                         }
-                        (hunt.stage, hunt.undoings) = (Stage::Hitting, undoings);
+                        self.aiming.held.extend(holds.clone());
+                        (hunt.stage, hunt.witnesses, hunt.holds, hunt.undoings) =
+                            (Stage::Hitting, witnesses, holds, undoings);
                         self.take_steps(hunt, steps, LAST_WORDS_BYTES, now_ns);
                     }
                     Err(miss) => self.conclude_hunt(hunt, Some(miss), now_ns),
                 },
                 Stage::Hitting => {
-                    let failure = self.failures(hunt).next();
-                    self.conclude_hunt(
-                        hunt,
-                        failure.map(|(_, why)| format!("{why}: check the fault and its time")),
-                        now_ns,
-                    );
-                }
-                Stage::InForce if hunt.ender.is_none() || hunt.undoings.is_empty() => return,
-                Stage::InForce => {
-                    hunt.stage = Stage::Undoing;
-                    let undoings = std::mem::take(&mut hunt.undoings);
-                    self.take_steps(hunt, undoings, LAST_WORDS_BYTES, now_ns);
-                }
-                Stage::Undoing => {
-                    for (member, why) in Vec::from_iter(self.failures(hunt)) {
-                        let text = format!("to end the fault from {}, {why}", format_duration(hunt.fault.at_ns));
-                        self.slot_of(member).into_iter().for_each(|slot| self.members[slot].add_notice(now_ns, &text));
+                    let (witnesses, failure) = (std::mem::take(&mut hunt.witnesses), self.failures(hunt).next());
+                    if failure.is_some() || witnesses.is_empty() {
+                        let miss = failure.map(|why| format!("{why}: check the fault and its time"));
+                        self.conclude_hunt(hunt, miss, now_ns);
+                    } else {
+                        hunt.stage = Stage::Watching;
+                        self.take_steps(hunt, witnesses, LAST_WORDS_BYTES, now_ns);
                     }
-                    (hunt.stage, hunt.errands) = (Stage::InForce, Vec::new());
-                    self.note_fault(&hunt.fault.action, now_ns);
                 }
+                Stage::Watching if is_witnessed => self.conclude_hunt(hunt, None, now_ns),
+                // The errands that end it look for a packet once more.
+                Stage::Watching if hunt.ender.is_some() => self.undo(hunt, now_ns),
+                Stage::Watching => {
+                    let why = self.failures(hunt).next().unwrap_or_default();
+                    self.conclude_hunt(hunt, Some(format!("{why} until a packet came: check its time")), now_ns);
+                }
+                Stage::InForce if hunt.ender.is_none() => return,
+                Stage::InForce if hunt.undoings.is_empty() => {
+                    return hunt.holds.drain(..).for_each(|hold| _ = self.aiming.held.remove(&hold));
+                }
+                Stage::InForce => self.undo(hunt, now_ns),
+                Stage::Undoing => self.conclude_undoing(hunt, now_ns),
             }
         }
+    }
+
+    fn undo(&mut self, hunt: &mut Hunt, now_ns: u64) {
+        // All that a fault has done to a pod ends when its node loses power. A cordon is with the API server.
+        let ends_with_power = matches!(&hunt.aimed().at, Quarry::Pods(pods) if pods.action != PodAction::Drain);
+        let mut undoings = std::mem::take(&mut hunt.undoings);
+        undoings.retain(|step| {
+            !matches!(step, Step::Errand { member, .. } if ends_with_power && !self.life(*member).is_powered(now_ns))
+        });
+        hunt.stage = Stage::Undoing;
+        self.take_steps(hunt, undoings, LAST_WORDS_BYTES, now_ns);
+    }
+
+    /// A run whose fault could not be ended has not tested the recovery, so that is owed as the fault is.
+    fn conclude_undoing(&mut self, hunt: &mut Hunt, now_ns: u64) {
+        if let Some(why) = Vec::from_iter(self.failures(hunt)).first() {
+            let end =
+                Fault { at_ns: now_ns, action: Action::Recover(hunt.aimed().clone().into()), ..hunt.fault.clone() };
+            self.enter_miss(&end, hunt.author(), &format!("{why}: check how and when the fault ends"));
+        }
+        if hunt.concluded_ns.is_none() {
+            let mut outputs = hunt.errands.iter().flat_map(|sent| &sent.answer).flatten();
+            let miss = (!outputs.any(|output| output.contains(MET))).then(|| NO_PACKET.into());
+            return self.conclude_hunt(hunt, miss, now_ns);
+        }
+        (hunt.stage, hunt.errands) = (Stage::InForce, Vec::new());
+        self.note_fault(&hunt.fault.action, now_ns);
     }
 
     fn give_up_errands(&mut self, hunt: &mut Hunt, now_ns: u64) {
@@ -343,11 +416,11 @@ impl World {
         }
     }
 
-    /// Those of a hunt's errands, each with its member.
-    fn failures<'a>(&'a self, hunt: &'a Hunt) -> impl Iterator<Item = (u16, String)> {
+    /// Those of a hunt's errands.
+    fn failures<'a>(&'a self, hunt: &'a Hunt) -> impl Iterator<Item = String> {
         hunt.errands.iter().filter_map(|Sent { member, what, answer, .. }| {
             let (name, why) = (&self.plan.names[usize::from(*member)], answer.as_ref()?.as_ref().err()?);
-            Some((*member, format!("{name} could not {what} ({why})")))
+            Some(format!("{name} could not {what} ({why})"))
         })
     }
 

@@ -31,6 +31,15 @@ fn far_side(pods: &Pods, chosen: &[&Pod], found: &Found) -> Result<Far, Miss> {
     }
 }
 
+/// What only one fault at a time can have, since the end of the first would end the second too.
+fn hold(action: PodAction, pod: &Pod) -> Option<String> {
+    match action {
+        PodAction::Freeze => Some(format!("pod {}", pod.uids[0])),
+        PodAction::Drain => Some(format!("node {}", pod.node)),
+        _ => None,
+    }
+}
+
 impl World {
     pub(super) fn question_for_pods(&self, pods: &Pods) -> Vec<Step> {
         let Pods { labels, namespace, peers, action, .. } = pods.clone();
@@ -39,13 +48,14 @@ impl World {
             namespace,
             peers,
             with_volumes: matches!(action, PodAction::Disk | PodAction::Full),
+            with_cordons: action == PodAction::Drain,
         };
         let finder = self.plan.episode.staged_member();
         finder.map(|member| step(member as u16, &find, "list the pods".into())).into_iter().collect()
     }
 
     pub(super) fn strike_pods(&mut self, hunt: &Hunt, pods: &Pods, now_ns: u64) -> Result<Strike, Miss> {
-        if let Some((_, why)) = self.failures(hunt).next() {
+        if let Some(why) = self.failures(hunt).next() {
             return Err(format!("{why}: check its labels and time"));
         }
         let sent = hunt.errands.first().ok_or("the episode has no pods: add a [kubernetes] table")?;
@@ -56,11 +66,14 @@ impl World {
         let (needed, has_it): (_, fn(&Pod) -> bool) = match action {
             PodAction::Partition | PodAction::Link => (" and a network of its own", |pod| !pod.addresses.is_empty()),
             PodAction::Disk | PodAction::Full => (" and a persistent volume", |pod| !pod.volumes.is_empty()),
+            PodAction::Freeze => (" and was not frozen", |_| true),
+            PodAction::Drain => (" and a node that was not being drained", |_| true),
             _ => ("", |_| true),
         };
         let node_of = |pod: &Pod| self.plan.episode.member_index(&pod.node).filter(|node| self.is_up(*node, now_ns));
-        let chosen =
-            pods.pick.choose(&found.pods, |pod| pod.is_running && has_it(pod) && node_of(pod).is_some(), hunt.seed);
+        let is_free = |pod: &Pod| hold(action, pod).is_none_or(|it| !self.aiming.held.contains(&it));
+        let can_be_hit = |pod: &Pod| pod.is_running && has_it(pod) && is_free(pod) && node_of(pod).is_some();
+        let chosen = pods.pick.choose(&found.pods, can_be_hit, hunt.seed);
         if pods.pick.of(found.pods.len()) == 0 && !found.pods.is_empty() {
             return Err(format!("too few pods had the labels {labels} for a minority: pick one"));
         } else if chosen.is_empty() {
@@ -74,7 +87,8 @@ impl World {
             let title = if action == PodAction::Drain { title.replacen(' ', " the node of ", 1) } else { title };
             strike.titles.push((format!("{title} on {}", pod.node), *node));
             if action != PodAction::Drain || !nodes[..nth].contains(node) {
-                self.hit_pod(&mut strike, pods, pod, [sent.member, *node], &far);
+                self.hit_pod(&mut strike, pods, pod, [sent.member, *node], &far, found.cordoned.contains(&pod.node));
+                strike.holds.extend(hold(action, pod));
             }
         }
         match strike.steps.is_empty() {
@@ -83,7 +97,15 @@ impl World {
         }
     }
 
-    fn hit_pod(&mut self, strike: &mut Strike, pods: &Pods, pod: &Pod, [finder, node]: [u16; 2], far: &Far) {
+    fn hit_pod(
+        &mut self,
+        strike: &mut Strike,
+        pods: &Pods,
+        pod: &Pod,
+        [finder, node]: [u16; 2],
+        far: &Far,
+        was_cordoned: bool,
+    ) {
         let Pod { namespace, name, uids: [api_uid, uid], addresses, volumes, .. } = pod.clone();
         let (is_link, by_ns, whom) =
             (pods.action == PodAction::Link, pods.latency_ns as i64, format!("{namespace}/{name}"));
@@ -100,19 +122,23 @@ impl World {
                 add(node, "freeze", freeze, Some(thaw));
             }
             PodAction::Drain => {
-                let uncordon = Errand::Uncordon { node: pod.node.clone() };
-                add(finder, "drain the node of", Errand::Drain { node: pod.node.clone() }, Some(uncordon));
+                let uncordon = (!was_cordoned).then(|| Errand::Uncordon { node: pod.node.clone() });
+                add(finder, "drain the node of", Errand::Drain { node: pod.node.clone() }, uncordon);
             }
             PodAction::Partition | PodAction::Link => {
+                let mut witnesses = Vec::new();
                 if by_ns > 0 {
                     let [delay, speed_up] = [by_ns, -by_ns].map(|by_ns| Errand::Delay { uid: uid.clone(), by_ns });
                     add(node, "delay", delay, Some(speed_up));
+                    witnesses.push(Errand::AwaitDelayed { uid });
                 }
                 if let share @ f64::MIN_POSITIVE.. = if is_link { pods.loss } else { 1.0 } {
                     let table = self.next_aiming_id();
                     let drop = Errand::Drop { table, addresses, far: far.clone(), share };
                     add(node, "drop the packets of", drop, Some(Errand::Pass { table }));
+                    witnesses.push(Errand::AwaitFiltered { table });
                 }
+                strike.witnesses.extend(witnesses.iter().map(|it| step(node, it, format!("watch {whom}"))));
             }
             PodAction::Disk | PodAction::Full => {
                 let disk = Disk { member: node, flush_ns: pods.latency_ns, full: by_ns == 0, ..Disk::default() };

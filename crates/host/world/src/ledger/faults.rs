@@ -1,10 +1,13 @@
 //! An entry for each fault that has come due, which only evidence meets.
 
-use super::{super::life::Author, Need, Waiver, World, cause_of, debt};
+use super::{
+    super::{aiming::idle, life::Author},
+    Need, Waiver, World, cause_of, debt,
+};
 use lockstep_device::{Delay, DiskRequest, NEVER, names::LookupFlaw, service::Doubt};
 use lockstep_episode::{Action, Fault, Shutdown, Signal, units::format_duration};
 use lockstep_record::{
-    Cause, UnmetNeed,
+    Cause, IdleFault, UnmetNeed,
     pending::{Claim, Evidence},
 };
 use serde::{Deserialize, Serialize};
@@ -40,6 +43,9 @@ pub struct Ledger {
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
     fault: Fault,
+    /// What the record lists while it has done nothing, if that is an aimed fault.
+    #[serde(default)]
+    aimed: Option<IdleFault>,
     /// Who asked for it, or who had taken its member down.
     by: Author,
     waiver: Option<Waiver>,
@@ -53,6 +59,10 @@ struct Entry {
 const DID_NOTHING: &str = "did nothing, since";
 
 impl Entry {
+    fn as_idle(&self) -> IdleFault {
+        self.aimed.clone().unwrap_or_else(|| idle(&self.fault))
+    }
+
     fn is_of(&self, member: u16) -> bool {
         self.ended_ns.is_none() && self.fault.action.member() == Some(member)
     }
@@ -158,15 +168,22 @@ impl World {
             return;
         }
         let needs = needs.iter().map(|need| (*need, None)).collect();
-        let mut entry =
-            Entry { fault: fault.clone(), by, waiver, needs, miss: None, ended_ns: (!lasts).then_some(*at_ns) };
+        let mut entry = Entry {
+            fault: fault.clone(),
+            aimed: self.aiming.caller_of(fault),
+            by,
+            waiver,
+            needs,
+            miss: None,
+            ended_ns: (!lasts).then_some(*at_ns),
+        };
         if let Effect::Idle(why) | Effect::Moot(why) | Effect::NothingToUndo(why) | Effect::LeftOut(why) = effect {
             entry.do_nothing(why);
             self.note_idle(fault, why);
         } else if let Some(slot) =
             self.keeper(action).filter(|_| entry.awaits_requests() && !entry.is_of_earlier_format())
         {
-            self.members[slot].count_idle_fault(*at_ns, action);
+            self.members[slot].count_idle_fault(entry.as_idle());
         }
         if matches!(effect, Effect::Moot(_)) {
             entry.waive_if_asked();
@@ -208,10 +225,10 @@ impl World {
         self.slot_of(action.member().unwrap_or(0))
     }
 
-    fn note_idle(&mut self, Fault { at_ns, action, .. }: &Fault, why: &str) {
+    fn note_idle(&mut self, fault @ Fault { at_ns, action, .. }: &Fault, why: &str) {
         if let Some(member) = self.keeper(action).map(|slot| &mut self.members[slot]) {
             member.add_notice(*at_ns, &format!("`{}` {DID_NOTHING} {why}", action.to_line(&self.plan.names)));
-            member.count_idle_fault(*at_ns, action);
+            member.count_idle_fault(self.aiming.caller_of(fault).unwrap_or_else(|| idle(fault)));
         }
     }
 
@@ -306,7 +323,7 @@ impl World {
             let was_untouched = entry.is_untouched();
             entry.meet(&is_met, at_ns);
             if was_untouched && !entry.is_untouched() {
-                member.uncount_idle_fault(entry.fault.at_ns, &entry.fault.action);
+                member.uncount_idle_fault(&entry.as_idle());
                 entry.waiver = entry.waiver.or(of_format);
             }
         }
@@ -349,7 +366,7 @@ impl World {
                 let notice = self.reason(entry, &need.lack(action));
                 self.members[slot].add_notice(at_ns, &notice);
                 if matches!(need, Need::Start | Need::Up) && !entry.is_of_earlier_format() {
-                    self.members[slot].count_idle_fault(entry.fault.at_ns, action);
+                    self.members[slot].count_idle_fault(entry.as_idle());
                 }
             }
         }

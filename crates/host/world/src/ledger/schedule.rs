@@ -73,10 +73,10 @@ impl World {
     }
 
     fn debt_of_aiming(&self, done_ns: u64) -> Option<Claim> {
-        let undecided = self.aiming.undecided(done_ns).filter(|fault| !fault.optional);
-        let Fault { action, at_ns, drawn, .. } = undecided.min_by_key(|fault| fault.drawn)?;
+        let undecided = self.aiming.undecided(done_ns).filter(|(fault, _)| !fault.optional);
+        let (Fault { action, at_ns, drawn, .. }, lack) = undecided.min_by_key(|(fault, _)| fault.drawn)?;
         let (line, at) = (action.to_line(&self.plan.names), format_duration(*at_ns));
-        let reason = format!("the verdict came before the fault `{line}` at {at} had acted: make the run longer");
+        let reason = format!("the verdict came before the fault `{line}` at {at} had {lack}: make the run longer");
         Some(debt(cause_of(*drawn, Cause::MissedFault), reason))
     }
 
