@@ -25,6 +25,7 @@ RACES = {
     "Python threads": (2, "python3 /app/window.py threads"),
     "Python processes": (2, "python3 /app/window.py processes"),
     "Python, brief": (4, "python3 /app/value.py"),
+    "Python, large": (2, "python3 -c heap=b'x'*(64<<20);exec(open('/app/window.py').read()) processes"),
 }
 # These print nothing, and fail if work beats its time-outs.
 TIME_OUTS = {

@@ -1,7 +1,8 @@
 //! When guards are worth their cost. Only a run decides that, and whatever it decides, a name covers all that has no guard.
 //!
-//! To guard a page, meet the guard and lift it costs about five times as much as to hash the page. So all of a space is guarded
-//! only while its names come close together. Otherwise its digests show which blocks stay the same, and only those get guards.
+//! To guard a page, meet the guard and lift it costs about five times as much as to hash the page. So once a space's guards have
+//! proved dear, all of it is guarded only while its names come close together. Otherwise its digests show which blocks stay the same,
+//! and only those get guards.
 
 use crate::{mm::AddressSpace, prelude::*, sched};
 use core::ops::Range;
@@ -11,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Names are close together if so many in a row have come within this much of the member's CPU time after the last.
 const CLOSE_NAMES: u8 = 4;
 const CLOSE_NS: u64 = 20_000_000;
+/// Guards are dear if the faults at them have cost this much from one name to the next.
+const DEAR_FAULTS_NS: u64 = 400_000;
 /// Without guards, less is seen of what a loop changes, and a replay may trap in each round. A longer burst cannot risk that.
 const LONGEST_UNGUARDED_NS: u64 = 10_000_000;
 const BLOCK_BYTES: usize = 256 << 10;
@@ -25,6 +28,7 @@ pub struct History {
     /// When the last one was made, and how many in a row have been close.
     named_ns: Cell<Option<u64>>,
     close_names: Cell<u8>,
+    are_guards_dear: Cell<bool>,
     /// The blocks that the last one covered, by their numbers.
     blocks: RefCell<BTreeMap<usize, Block>>,
     spared_ns: Cell<u64>,
@@ -38,12 +42,14 @@ struct Block {
 }
 
 impl History {
-    /// Call it as a name is begun, in a burst that has used this much. Says whether to guard all of the space.
-    pub(super) fn begin_name(&self, used_ns: u64) -> bool {
+    /// Says whether a name that is begun now is to guard all of the space.
+    fn begin_name(&self, used_ns: u64, faults_ns: u64) -> bool {
         self.spared_ns.take();
         let is_close = self.named_ns.get().is_some_and(|then_ns| sched::used_ns() < then_ns + CLOSE_NS);
         self.close_names.update(|count| if is_close { count.saturating_add(1) } else { 0 });
-        self.close_names.get() >= CLOSE_NAMES || used_ns > LONGEST_UNGUARDED_NS
+        self.are_guards_dear
+            .update(|were| (were || faults_ns > DEAR_FAULTS_NS) && self.close_names.get() < CLOSE_NAMES);
+        !self.are_guards_dear.get() || used_ns > LONGEST_UNGUARDED_NS
     }
 
     pub(super) fn end_name(&self) {
@@ -72,6 +78,12 @@ impl History {
 
 fn block(number: usize) -> Range<usize> {
     number * BLOCK_BYTES..(number + 1) * BLOCK_BYTES
+}
+
+/// Call it as a name is begun, in a burst that has used this much. Says whether to guard all of the running space.
+pub(super) fn begin_name(used_ns: u64) -> bool {
+    let space = AddressSpace::current();
+    space.choices.history.begin_name(used_ns, space.guard_faults_ns())
 }
 
 /// Call it at a place whose name has laid no guards, with the digest of each of its pages.

@@ -4,7 +4,7 @@ use super::{
     Memory, Onward, Place, Program,
     comparator::{Comparator, Probe},
     cost::guard,
-    guarding::guard_what_is_still,
+    guarding::{begin_name, guard_what_is_still},
     operands::spans,
     program::general,
     site::{JUMP_BYTES, Site, code_at, decode, length},
@@ -43,14 +43,14 @@ enum Watch {
 
 /// Runs a thread a little further, and names the place that it has come to, if it has come to any. Its burst has used `used_ns`.
 pub fn name(program: Program, used_ns: u64) -> Result<Option<Place>, Trap> {
-    name_after(program, Watch::Timed, AddressSpace::current().choices.history.begin_name(used_ns))
+    name_after(program, Watch::Timed, begin_name(used_ns))
 }
 
 /// As [`name`], for a thread that should go no further than it must. If its burst has used little, a replay can afford a trap
 /// in each round of any loop that a few steps do not show.
 pub fn name_soon(program: Program, used_ns: u64) -> Result<Option<Place>, Trap> {
     let watch = if watched_ns(used_ns) > 0 { Watch::Timed } else { Watch::Steps(GLANCE_STEPS) };
-    name_after(program, watch, AddressSpace::current().choices.history.begin_name(used_ns))
+    name_after(program, watch, begin_name(used_ns))
 }
 
 /// As [`name_soon`], for a space whose next place will probably be counted. Guards would cost more than this digest, in vain.
