@@ -241,6 +241,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What memory costs a kubeadm episode, and huge pages for branches](cost-of-memory.md)
 - [Fewer switches in a kubeadm branch](fewer-switches.md)
 - [What the kernel pays for first touches, and huge pages for it](first-touches.md)
+- [Fewer guards, and what else places and limits on memory cost](fewer-guards.md)
 - [Trying to break the changes for speed](breaking-the-speed-changes.md)
 - [Seals for generated code, and jumps for `rdtsc`](seals.md)
 - [What a short process costs](cost-of-a-process.md)

@@ -1,6 +1,6 @@
 # Preempting at a place named by state
 
-**Partly replaced:** guards are now lifted in larger blocks, and [many legs end with no digest](large-programs.md#guards-cost-more-than-digests). Large programs mostly [count calls](counted-places.md).
+**Partly replaced:** guards are now lifted in larger blocks, and [many legs end with no digest](large-programs.md#guards-cost-more-than-digests). Large programs mostly [count calls](counted-places.md), and most names [lay few guards](fewer-guards.md).
 
 ## The problem
 
