@@ -249,6 +249,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drivers-exec-loses-its-exit-code-at-a-shutdown](drivers-exec-loses-its-exit-code-at-a-shutdown.md) | A driver's `exec` lost its exit code at a shutdown | mended |
 | [drivers-exec-outlives-its-services-restart](drivers-exec-outlives-its-services-restart.md) | A driver's command outlived its service's restart | mended |
 | [duration-flag-times-out-where-the-key-passes](duration-flag-times-out-where-the-key-passes.md) | `--duration` timed out where the key passed | mended |
+| [each-file-asked-python-where-it-lives](each-file-asked-python-where-it-lives.md) | A command took a third of a second for each file of a suite before it submitted any | mended |
 | [each-munmap-adds-up-all-mappings](each-munmap-adds-up-all-mappings.md) | Each `munmap` added up all of a process's mappings | mended |
 | [each-munmap-lists-every-mapped-file](each-munmap-lists-every-mapped-file.md) | Each `munmap` of a large file listed every mapped file | mended |
 | [each-reading-of-memory-lists-a-whole-mapped-database](each-reading-of-memory-lists-a-whole-mapped-database.md) | Each reading of memory listed a whole mapped database | mended |

@@ -19,6 +19,7 @@ use std::{
     io,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -97,8 +98,8 @@ impl<'a> Supplier<'a> {
     }
 
     fn program(&self) -> io::Result<PathBuf> {
-        let key = format!("program-{}", blake3::hash(NODE_PROGRAM));
-        self.lasting.get(&key, |path| fs::write(path, NODE_PROGRAM).and_then(|()| finish_program(path)))
+        static KEY: LazyLock<String> = LazyLock::new(|| format!("program-{}", blake3::hash(NODE_PROGRAM)));
+        self.lasting.get(&KEY, |path| fs::write(path, NODE_PROGRAM).and_then(|()| finish_program(path)))
     }
 
     async fn give_software(&self, node: &mut Member, software: &Software, images: &mut Images) -> io::Result<()> {

@@ -15,6 +15,7 @@ use lockstep_suite_plan::{JOB_VARIABLE, Job, PLAN_PATH, PLAN_VARIABLE, PROGRAM, 
 use path_clean::PathClean;
 use staging::Times;
 use std::{
+    cell::{OnceCell, RefCell},
     collections::HashSet,
     io,
     path::{Path, PathBuf},
@@ -31,6 +32,9 @@ pub struct Supplier<'a> {
     /// Gives what Lockstep itself has written in a folder, or reads from there by other means.
     left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>,
     tell: &'a dyn Fn(&str),
+    /// These two are for this command's other episodes. Asking a Python where it lives can take a third of a second.
+    program: OnceCell<PathBuf>,
+    toolchains: RefCell<Vec<toolchain::Given>>,
 }
 
 fn copies_in(cache: &Path) -> Cache {
@@ -87,7 +91,14 @@ impl<'a> Supplier<'a> {
     /// `tell` gets a line before anything that takes long.
     pub fn new(cache: &Path, left_out: &'a dyn Fn(&Path) -> HashSet<PathBuf>, tell: &'a dyn Fn(&str)) -> Self {
         let lasting = Cache { folder: cache.join("toolchains"), most_idle: Duration::from_hours(30 * 24) };
-        Self { lasting, copies: copies_in(cache), left_out, tell }
+        Self {
+            lasting,
+            copies: copies_in(cache),
+            left_out,
+            tell,
+            program: OnceCell::new(),
+            toolchains: RefCell::default(),
+        }
     }
 
     /// It must come after all else that gives members files. An episode that was spelled out has it all already.
@@ -102,7 +113,8 @@ impl<'a> Supplier<'a> {
     }
 
     fn supply(&self, member: &mut Member, mut plan: Plan) -> io::Result<()> {
-        give(member, PROGRAM, self.copies.file(TEST_PROGRAM, 0o755)?)?;
+        let program = self.program.get().cloned().map_or_else(|| self.copies.file(TEST_PROGRAM, 0o755), Ok)?;
+        give(member, PROGRAM, self.program.get_or_init(|| program).clone())?;
         if let Some((command, folder)) = plan.step.take() {
             return self.give_toolchain(member, &mut plan, &command, folder.as_ref());
         }

@@ -7,10 +7,10 @@ mod python;
 
 use crate::{Supplier, cache::about, give, given, staging::Times};
 use itertools::Itertools;
-use lockstep_episode::{DEFAULT_PATH, Member};
+use lockstep_episode::{DEFAULT_PATH, GuestFile, Member};
 use lockstep_suite_plan::{PROGRAM, Plan};
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     env,
     ffi::OsString,
     fs::{self, File},
@@ -51,6 +51,19 @@ struct Toolchain<'a> {
     real_folders: HashMap<PathBuf, PathBuf>,
 }
 
+/// All that a toolchain follows from, beside this machine, and all that it changes.
+#[derive(Clone, PartialEq)]
+struct Setting {
+    files: Vec<GuestFile>,
+    env: BTreeMap<String, String>,
+    plan: Plan,
+    program: Option<String>,
+    folder: PathBuf,
+}
+
+/// A member's setting before it had its toolchain, and afterwards.
+pub struct Given([Setting; 2]);
+
 impl Supplier<'_> {
     pub(crate) fn give_toolchain(
         &self,
@@ -62,13 +75,37 @@ impl Supplier<'_> {
         if member.has_image() {
             return Ok(());
         }
+        let setting = |member: &Member, plan: &Plan| Setting {
+            files: member.files.clone(),
+            env: member.env.clone(),
+            plan: plan.clone(),
+            program: words.first().cloned(),
+            folder: folder.to_owned(),
+        };
+        let before = setting(member, plan);
+        if let Some(Given([_, after])) = self.toolchains.borrow().iter().find(|Given([known, _])| *known == before) {
+            (member.files, member.env, *plan) = (after.files.clone(), after.env.clone(), after.plan.clone());
+            return Ok(());
+        }
+        self.find_toolchain(member, plan, words.first(), folder)?;
+        self.toolchains.borrow_mut().push(Given([before, setting(member, plan)]));
+        Ok(())
+    }
+
+    fn find_toolchain(
+        &self,
+        member: &mut Member,
+        plan: &mut Plan,
+        program: Option<&String>,
+        folder: &Path,
+    ) -> io::Result<()> {
         let in_project = member.files.iter().filter(|file| Path::new(&file.path).starts_with(folder));
         let project = in_project.filter_map(|file| given(member, file.path.as_ref())).flat_map(WalkDir::new).flatten();
         let names = member.files.iter().map(|file| PathBuf::from(&file.path)).chain(project.map(DirEntry::into_path));
         let has_python = names.into_iter().any(|path| path.extension() == Some("py".as_ref()));
         let mut usual = Vec::from_iter(plan.list.first().cloned());
         if plan.compiled.is_empty() {
-            usual.extend(words.first().cloned());
+            usual.extend(program.cloned());
             let marks = [("go.mod", "go"), ("go.work", "go"), ("Cargo.toml", "cargo")];
             usual.extend(
                 marks
