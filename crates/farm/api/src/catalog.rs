@@ -277,7 +277,7 @@ mod tests {
     #[test]
     fn more_boots_of_one_prefix_are_stored_only_as_others_are_used_up() {
         let catalog = &mut stored(&[1; MAX_ALIKE]);
-        assert!(!offer(catalog, 9, 9) && claim(catalog, 0, 30, NOON_S) && offer(catalog, 9, 9));
+        assert!(!offer(catalog, 99, 99) && claim(catalog, 0, 30, NOON_S) && offer(catalog, 99, 99));
     }
 
     #[test]
