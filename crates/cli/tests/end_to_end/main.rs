@@ -145,6 +145,7 @@ mod upgrades;
 mod uploads;
 mod verdicts;
 mod warps;
+mod whole_farm;
 mod why;
 mod write_back;
 mod zones;

@@ -3,6 +3,7 @@
 //! A farm's leader keeps one, and so does each user's shelf. A snapshot is listed before it is written, so one that is not listed is garbage.
 
 use crate::{ClusterId, Space};
+use lockstep_episode::PrefixKey;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -16,10 +17,15 @@ const MAX_WRITING_S: u64 = 600;
 const MAX_IDLE_S: u64 = 3600;
 /// Controllers' dates may differ by this much.
 const MAX_SKEW_S: u64 = 600;
-/// Each host of a large farm boots its own trunk, and mostly uses that up by itself.
-const MAX_ALIKE: usize = 4;
+/// A batch has no more boots of one prefix than this in store.
+pub const MAX_ALIKE: usize = 64;
 /// Snapshots take no more than this share of the room that their disk would have without them.
 const DISK_SHARE: u64 = 4;
+
+/// A [`Label`]'s key. Other builds, and other [kinds of CPU](crate::link::Load::cpu_kind), have trunks of their own.
+pub fn key_for(prefix: PrefixKey, build: &str, cpu_kind: u64) -> [u8; 32] {
+    blake3::hash(&crate::link::encode(&(prefix, build, cpu_kind))).into()
+}
 
 /// What a snapshot is of. Its seal covers this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +146,11 @@ impl StoredTrunk {
 impl Catalog {
     pub fn get(&self, id: ClusterId) -> Option<&StoredTrunk> {
         self.0.iter().rfind(|trunk| trunk.label.id == id)
+    }
+
+    /// Those that are not too old, with or without a snapshot.
+    pub fn current(&self, now_s: u64) -> impl Iterator<Item = &StoredTrunk> {
+        self.0.iter().filter(move |trunk| trunk.is_current(now_s))
     }
 
     pub fn snapshots(&self) -> impl Iterator<Item = ClusterId> {

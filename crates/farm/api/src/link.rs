@@ -172,6 +172,8 @@ pub struct CpuTime {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeptTrunk {
     pub key: PrefixKey,
+    /// The cluster that booted.
+    pub boot: ClusterId,
     /// How many more branches may grow from it.
     pub left: u32,
 }
@@ -186,6 +188,19 @@ pub struct Prefix {
     pub stops_ns: Option<[u64; 2]>,
     /// The boot that this recording begins with, if its trunk at the last point may be kept.
     pub origin: Option<ClusterId>,
+    pub start: Start,
+}
+
+/// Where the leader would have a launch start from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// Any trunk that serves, or else a boot.
+    #[default]
+    Anywhere,
+    /// A boot, since its batch will need more trunks than there are.
+    Boot,
+    /// The stored trunk of this boot, if that serves.
+    Stored(ClusterId),
 }
 
 impl Prefix {
@@ -284,6 +299,8 @@ pub enum Request {
         /// For a part that has none of its own.
         record: Box<Record>,
     },
+    /// Fetches and unpacks an episode's files, which a launch will soon need. It is of no cluster.
+    Fetch(Box<Episode>),
 }
 
 /// What a running part can be asked to do.

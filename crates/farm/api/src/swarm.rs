@@ -1,4 +1,4 @@
-//! How agents that need the same upload at the same time get its chunks from each other.
+//! How agents that need the same upload or stored trunk at the same time get its chunks from each other.
 //!
 //! The leader only says where each chunk should come from. An agent checks the whole against its digest, and takes from
 //! the object store whatever it does not get, so no peer can cost it more than time.
@@ -39,6 +39,8 @@ pub struct Progress {
     pub has: Vec<usize>,
     /// A peer that did not give the last chunk.
     pub failed: Option<Spool>,
+    /// The store cannot serve it in chunks, so there is no transfer of one that no peer has.
+    pub is_only_with_peers: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

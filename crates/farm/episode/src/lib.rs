@@ -58,7 +58,7 @@ pub use service::{
     VOLUMES_FOLDER, plain_path, plain_user,
 };
 pub use setup::PlanNs;
-pub use sharing::{NeedlessBoots, Share, SharedPoint, needless_boots, plan_sharing};
+pub use sharing::{Heft, NeedlessBoots, Share, SharedPoint, needless_boots, plan_sharing};
 pub use signal::Signal;
 pub use stages::Step;
 pub use sweep::{Span, Sweep, SweepAction, time_within};

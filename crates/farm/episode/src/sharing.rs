@@ -37,10 +37,34 @@ impl SharedPoint {
     }
 }
 
+/// What an episode's file tells of how much work it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Heft {
+    /// Those of all its members.
+    cpus: u32,
+    /// The cluster time that it allows for its boot, up to its first stage or its `fork_at`.
+    boot_ns: u64,
+}
+
+impl Heft {
+    fn cpu_ns(self) -> u128 {
+        u128::from(self.cpus) * u128::from(self.boot_ns)
+    }
+
+    /// Whether it is likely to take much longer than another.
+    pub fn exceeds(self, other: Self) -> bool {
+        match self.boot_ns.min(other.boot_ns) {
+            0 => self.cpus > other.cpus,
+            _ => self.cpu_ns() * 4 > other.cpu_ns() * 5,
+        }
+    }
+}
+
 impl Episode {
-    /// Those of all its members. More tell of more work.
-    pub fn cpus(&self) -> u32 {
-        self.members.iter().map(|member| u32::from(member.cpus)).sum()
+    pub fn heft(&self) -> Heft {
+        let stage_ns = self.staged_member().map_or(0, |staged| self.members[staged].start_ns);
+        let cpus = self.members.iter().map(|member| u32::from(member.cpus)).sum();
+        Heft { cpus, boot_ns: stage_ns.saturating_add(self.fork_at_ns.unwrap_or(0)) }
     }
 
     /// The `fork_at` of one of its trunks, if another episode's run may stand in for that.
@@ -132,8 +156,8 @@ fn in_order(mut families: Vec<Vec<Share>>, episodes: &[&Episode]) -> Vec<Share> 
         family.splice(..0, leaders);
     }
     families.sort_by_cached_key(|family| {
-        let first = &episodes[family[0].file];
-        (family.len() > 1, Reverse((first.cpus(), first.fork_at_ns)), family.iter().map(|share| share.file).min())
+        let heft = episodes[family[0].file].heft();
+        (family.len() > 1, Reverse((heft.cpu_ns(), heft.cpus)), family.iter().map(|share| share.file).min())
     });
     let shared = families.iter_mut().filter(|family| family.len() > 1);
     let mut order = Vec::from_iter(shared.take(EARLY_BOOTS).map(|family| family.remove(0)));
@@ -255,6 +279,19 @@ mod tests {
         };
         let episodes = [(1, 5), (1, 5), (1, 0), (2, 5), (2, 5), (2, 9), (2, 9), (2, 0)].map(sized);
         assert_eq!(Vec::from_iter(plan_sharing(&episodes, 1).iter().map(|share| share.file)), [3, 0, 7, 2, 5, 4, 6, 1]);
+    }
+
+    #[test]
+    fn a_cluster_that_is_given_longer_to_boot_goes_before_one_with_a_cpu_more() {
+        let staged = |(cpus, start_ns)| {
+            let mut episode = Episode { after_setup: true, fork_at_ns: Some(0), ..episode("a", start_ns, &[]) };
+            (episode.members[0].cpus, episode.members[1].has_stages) = (cpus, true);
+            episode
+        };
+        let episodes = [(13, 60), (15, 60), (14, 90)].map(staged);
+        assert_eq!(Vec::from_iter(plan_sharing(&episodes, 1).iter().map(|share| share.file)), [2, 1, 0]);
+        let [small, wide, long] = episodes.map(|episode| episode.heft());
+        assert!(long.exceeds(wide) && !wide.exceeds(small));
     }
 
     proptest::proptest! {

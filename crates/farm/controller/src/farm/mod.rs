@@ -116,6 +116,7 @@ impl Leader {
             never = self.keep_judging_hosts() => never,
             never = self.keep_auditing() => never,
             never = self.keep_relieving_starved_hosts() => never,
+            never = placing::keep_finishing(self) => never,
             never = Hosts::of(self).keep_freeing_stuck_clusters() => never,
             never = self.keep_reviving() => never,
             never = self.keep_trimming_trunks() => never,

@@ -6,7 +6,12 @@ use lockstep_api::{
     ClusterId, Object, Result,
     catalog::{Caps, Catalog, Request, StoredTrunk},
 };
-use std::{collections::HashSet, convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::HashSet,
+    convert::Infallible,
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
 
 /// Another format would have another name.
 pub const FOLDER: &str = "trunks-1/";
@@ -20,6 +25,7 @@ impl Leader {
     pub(super) async fn load_stored_trunks(&self) -> Result<()> {
         let all = self.store().all::<StoredTrunk>(FOLDER).await?;
         *self.catalog.lock() = all.into_iter().map(|(_, trunk)| trunk).collect();
+        self.take_stock();
         Ok(())
     }
 
@@ -35,7 +41,14 @@ impl Leader {
             self.has_catalog_changed.fetch_or(!answer.is_empty(), Relaxed);
             answer
         };
+        self.farm().warmth.stock.hear(&answer, Instant::now());
+        self.replan.notify_one();
         self.journal.durable().await.map(|()| answer)
+    }
+
+    /// Tells placing of all that has left the catalog. The farm's lock comes first.
+    fn take_stock(&self) {
+        self.farm().warmth.stock.hear_all(self.catalog.lock().current(date().as_secs()), Instant::now());
     }
 
     /// Lets nothing more grow from any of them. That costs only boots.
@@ -73,6 +86,7 @@ impl Leader {
             tokio::time::sleep(TRIM_GAP).await;
             let now = tokio::time::Instant::now();
             let before = std::mem::replace(&mut listed, self.trim_trunks());
+            self.take_stock();
             // A snapshot may have come and gone since the last look.
             if self.has_catalog_changed.swap(false, Relaxed) || before != listed || now >= due {
                 due = if self.delete_unlisted_trunks().await.is_ok() { now + LISTING_GAP } else { now };

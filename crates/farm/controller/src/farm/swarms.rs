@@ -56,7 +56,7 @@ impl Swarms {
     pub fn next(
         &mut self,
         digest: &str,
-        Progress { spool, bytes, .. }: &Progress,
+        Progress { spool, bytes, is_only_with_peers, .. }: &Progress,
         now: Instant,
     ) -> Poll<Option<Transfer>> {
         let Some(copies) = self.copies.get_mut(digest).filter(|copies| copies.contains_key(spool)) else {
@@ -79,6 +79,9 @@ impl Swarms {
         let holders = |chunk: &usize| trusted().filter(|(_, copy)| copy.has.contains(chunk)).count();
         let random = &mut rand::rng();
 
+        if *is_only_with_peers && wanted.iter().any(|chunk| holders(chunk) == 0) {
+            return Poll::Ready(None);
+        }
         let unseen = || wanted.iter().find(|chunk| !coming.contains(chunk) && holders(chunk) == 0);
         let from_store = |chunk: &usize| Transfer { chunk: *chunk, from: None };
         let mut transfer = (turns(None) < STORE_TURNS).then(unseen).flatten().map(from_store);
@@ -92,7 +95,7 @@ impl Swarms {
                 },
             );
         }
-        if transfer.is_none() && turns(None) < STORE_SPARE_TURNS {
+        if transfer.is_none() && !is_only_with_peers && turns(None) < STORE_SPARE_TURNS {
             transfer = wanted.iter().choose(random).map(from_store);
         }
         let Some(transfer) = transfer else { return Poll::Pending };
@@ -112,7 +115,13 @@ mod tests {
     fn simulate(hosts: u16, has_dead_peer: bool) -> (usize, usize) {
         let (mut swarms, now, mut from_store) = (Swarms::default(), Instant::now(), 0);
         let spool = |host: u16| Spool { address: ([127, 0, 0, 1], host).into(), incarnation: 0, id: 0 };
-        let new = |host| Progress { spool: spool(host), bytes: (CHUNKS as u64) << 22, has: Vec::new(), failed: None };
+        let new = |host| Progress {
+            spool: spool(host),
+            bytes: (CHUNKS as u64) << 22,
+            has: Vec::new(),
+            failed: None,
+            is_only_with_peers: false,
+        };
         if has_dead_peer {
             swarms.hear("file", &Progress { has: (0..CHUNKS).collect(), ..new(hosts) }, now);
         }

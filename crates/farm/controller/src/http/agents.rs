@@ -172,6 +172,9 @@ async fn next_transfer(
     Path(digest): Path<String>,
     Json(progress): Json<Progress>,
 ) -> Json<Option<Transfer>> {
+    if progress.is_only_with_peers && Hosts::of(&leader).count() < LEAST_SWARM {
+        return Json(None);
+    }
     leader.swarms.lock().hear(&digest, &progress, Instant::now());
     loop {
         if let Poll::Ready(transfer) = leader.swarms.lock().next(&digest, &progress, Instant::now()) {

@@ -1,9 +1,9 @@
 //! The episodes of a submission, each repeat and branch once.
 
-use super::{Job, Keep, Saved, Slot, Source};
+use super::{Job, Keep, Saved, Slot, Source, uses_of_trunk};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{ClusterId, ErrorKind, Record, Rerun, Result, link::Keeping};
-use lockstep_episode::{Episode, Share, SharedPoint, derive_seed, plan_sharing, repeat_seed, trunk_seed};
+use lockstep_episode::{Episode, PrefixKey, Share, SharedPoint, derive_seed, plan_sharing, repeat_seed, trunk_seed};
 use roaring::RoaringBitmap;
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -216,6 +216,20 @@ impl Source for Fixed {
             self.arrange(&first.keys().copied().collect());
         }
         first
+    }
+
+    fn shared_trunks(&self) -> HashMap<PrefixKey, u32> {
+        let mut wanted = HashMap::<_, (u32, u32)>::new();
+        for Share { file, points } in &self.shares {
+            let (branches, first) = (&self.trunks[*file][&0], self.offsets[*file]);
+            let plain = self.episodes[*file].branches.is_empty().then_some(&0);
+            let left = branches.iter().chain(plain).filter(|branch| !self.done.contains(first + **branch)).count();
+            for point in points.iter().filter(|point| left > 0 && point.takers.is_none()) {
+                let (jobs, runs) = wanted.entry(point.key).or_default();
+                (*jobs, *runs) = (*jobs + 1, *runs + uses_of_trunk(points, left));
+            }
+        }
+        wanted.into_iter().filter(|(_, (jobs, _))| *jobs > 1).map(|(key, (_, runs))| (key, runs)).collect()
     }
 
     fn files(&self) -> usize {

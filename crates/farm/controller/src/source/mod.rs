@@ -7,7 +7,7 @@ pub use fixed::Fixed;
 pub use search::{Descent, Rank, status_in};
 
 use lockstep_api::{BatchState, ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
-use lockstep_episode::{Episode, SharedPoint};
+use lockstep_episode::{Episode, PrefixKey, SharedPoint};
 use lockstep_search::{Ancestor, Running, Search};
 use search::Searching;
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,11 @@ pub struct Job {
     pub stops_ns: Option<[u64; 2]>,
     /// An earlier run whose recording it follows at first.
     pub ancestor: Option<Ancestor>,
+}
+
+/// How much a job takes of the branches that a boot may serve. However many it has, it is one use of a stage.
+pub fn uses_of_trunk(points: &[SharedPoint], branches: usize) -> u32 {
+    if points.iter().any(|point| point.steps.is_some()) { 1 } else { branches.max(1) as u32 }
 }
 
 /// What stays of a run that has ended.
@@ -142,6 +147,11 @@ pub trait Source: Send {
 
     /// Gives the episodes that have one of these names before the rest, and says which of their branches have one.
     fn put_first(&mut self, _names: &HashSet<String>) -> HashMap<u32, Vec<u32>> {
+        HashMap::new()
+    }
+
+    /// For each trunk that can be stored and that several of its jobs may start from, how many runs have yet to.
+    fn shared_trunks(&self) -> HashMap<PrefixKey, u32> {
         HashMap::new()
     }
 

@@ -36,7 +36,7 @@ impl Hindrance {
 }
 
 impl Room {
-    pub(super) fn has_free_core(&self) -> bool {
+    pub fn has_free_core(&self) -> bool {
         self.index.bounds().is_some_and(|all| all.has_cores(1.0))
     }
 

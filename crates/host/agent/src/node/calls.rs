@@ -58,6 +58,11 @@ impl Node {
                 tokio::task::spawn_blocking(look).await?.map(Answer::Found)
             }
             .boxed(),
+            Request::Fetch(mut episode) => async move {
+                let members = Vec::from_iter(0..episode.members.len());
+                node.fetch_files(&mut episode, &members).await.map(drop).map(done)
+            }
+            .boxed(),
             Request::Settle => async move {
                 node.await_own_way(id).await;
                 let (part, _) = node.part(id)?;

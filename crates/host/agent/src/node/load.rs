@@ -71,7 +71,7 @@ impl Meter {
     }
 }
 
-static CPU_KIND: LazyLock<u64> = LazyLock::new(|| {
+pub(super) static CPU_KIND: LazyLock<u64> = LazyLock::new(|| {
     number(format!("{:?} {}", lockstep_device::Cpu::of_this_host(), crate::replay::host_register_sets()))
 });
 

@@ -179,22 +179,23 @@ impl Node {
             address.set_ip(address_for(address.ip(), &client)?);
         }
         let agent = load::describe(name, address, cores, &data.work, ephemeral)?;
-        let store = match trunk_shelf {
-            Some(folder) => trunks::Store::Shelf(trunks::TrunkShelf(folder)),
-            None => trunks::Store::Farm {
-                client: Box::new(client.clone()),
-                token: token.clone(),
-                drafts: data.work.join(data::TREES),
-            },
-        };
         let settings = peer::Settings {
             incarnation: agent.incarnation,
-            token,
+            token: token.clone(),
             max_delay: crate::hooks::link_delay(),
             always_tls: false,
         };
         let network = Network::new(listener, settings)?;
         let swarm = Arc::new(Swarm::new(client.clone(), network.clone(), &agent));
+        let store = match trunk_shelf {
+            Some(folder) => trunks::Store::Shelf(trunks::TrunkShelf(folder)),
+            None => trunks::Store::Farm {
+                client: Box::new(client.clone()),
+                token,
+                swarm: swarm.clone(),
+                drafts: data.work.join(data::TREES),
+            },
+        };
         let network = Some(network);
         let host = Host::new(HostConfig { scratch: data.work.join(data::TREES), flush_before_resume, cores, network })
             .map_err(|error| {

@@ -249,7 +249,7 @@ impl Node {
     }
 
     /// Makes these members' sources local, and checks that their programs are here.
-    async fn fetch_files(&self, episode: &mut Episode, members: &[usize]) -> Result<Vec<Arc<Entry>>> {
+    pub(super) async fn fetch_files(&self, episode: &mut Episode, members: &[usize]) -> Result<Vec<Arc<Entry>>> {
         let here = members.iter().flat_map(|index| episode.members[*index].machines());
         let sources = here.flat_map(|member| member.files.iter().map(|file| &file.source).chain(&member.image));
         let fetched = self.cache.get_all(&self.client, sources.cloned().collect()).await?;

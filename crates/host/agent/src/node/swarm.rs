@@ -1,7 +1,7 @@
-//! Fetching from other agents: a large upload, as [`lockstep_api::swarm`] has it, or the snapshot of a part that moves.
+//! Fetching from other agents: a large upload or a stored trunk, as [`lockstep_api::swarm`] has it, or the snapshot of a part that moves.
 
 use crate::peer::Network;
-use futures_util::{TryStreamExt, future::try_join_all};
+use futures_util::{FutureExt, TryStreamExt, future::try_join_all};
 use lockstep_api::{
     Result, Space,
     link::Agent,
@@ -44,6 +44,23 @@ struct Arriving<'a> {
     bytes: u64,
     chunks: Vec<Range<u64>>,
     has: Mutex<BTreeSet<usize>>,
+    is_only_with_peers: bool,
+}
+
+impl Arriving<'_> {
+    fn progress(&self, failed: Option<Spool>) -> Progress {
+        let Self { spool, bytes, is_only_with_peers, .. } = *self;
+        Progress { spool, bytes, has: self.has.lock().iter().copied().collect(), failed, is_only_with_peers }
+    }
+
+    fn missing(&self) -> impl Iterator<Item = usize> {
+        (0..self.chunks.len()).filter(|chunk| !self.has.lock().contains(chunk))
+    }
+
+    /// Keeps it for as long as the leader may send others here.
+    fn linger(self) {
+        tokio::spawn(tokio::time::sleep(OFFER_LIFE * 2).map(|()| drop(self.file)));
+    }
 }
 
 impl Swarm {
@@ -84,32 +101,56 @@ impl Swarm {
         if Space::of(folder).is_some_and(|space| space.free_bytes / 2 < bytes) {
             return Ok(None);
         }
-        let file = Arc::new(tempfile::tempfile_in(folder)?);
-        let spool = self.offer(&file);
-        let arriving = Arriving { digest, file, spool, bytes, chunks: swarm::chunks(bytes), has: Mutex::default() };
+        let arriving = self.expect(digest, tempfile::tempfile_in(folder)?, bytes, false);
         try_join_all((0..LANES).map(|_| self.run_lane(&arriving))).await?;
         // A leader's answer may have been lost.
-        for chunk in (0..arriving.chunks.len()).filter(|chunk| !arriving.has.lock().contains(chunk)) {
+        for chunk in arriving.missing() {
             self.take_from_store(&arriving, chunk).await?;
         }
-        let (offered, archive) = (arriving.file.clone(), arriving.file.try_clone()?);
+        let archive = arriving.file.try_clone()?;
         let (found, archive) = spawn_blocking(|| upload::digest_of(&archive).map(|found| (found, archive))).await??;
         if found != digest {
             tracing::warn!(digest, "what other agents gave is not this upload");
             return Ok(None);
         }
-        tokio::spawn(async move {
-            tokio::time::sleep(OFFER_LIFE * 2).await;
-            drop(offered);
-        });
+        arriving.linger();
         Ok(Some(archive))
+    }
+
+    fn expect<'a>(&self, digest: &'a str, file: File, bytes: u64, is_only_with_peers: bool) -> Arriving<'a> {
+        let (file, chunks) = (Arc::new(file), swarm::chunks(bytes));
+        Arriving { digest, spool: self.offer(&file), file, bytes, chunks, has: Mutex::default(), is_only_with_peers }
+    }
+
+    /// Lets the hosts that wait for a stored trunk have it from here, if it is large.
+    pub async fn announce(&self, name: &str, file: File, bytes: u64) -> Result<()> {
+        let whole = self.expect(name, file, bytes, true);
+        if whole.chunks.len() > 1 {
+            whole.has.lock().extend(0..whole.chunks.len());
+            self.client.next_transfer(name, &whole.progress(None)).await?;
+            whole.linger();
+        }
+        Ok(())
+    }
+
+    /// Gives a stored trunk that other agents have lately written or fetched. Only its seal shows that it is whole.
+    pub async fn fetch_announced(&self, name: &str, bytes: u64, folder: &Path) -> Result<Option<File>> {
+        let arriving = self.expect(name, tempfile::tempfile_in(folder)?, bytes, true);
+        if arriving.chunks.len() > 1 {
+            try_join_all((0..LANES).map(|_| self.run_lane(&arriving))).await?;
+        }
+        if arriving.missing().next().is_some() {
+            return Ok(None);
+        }
+        let file = arriving.file.try_clone()?;
+        arriving.linger();
+        Ok(Some(file))
     }
 
     async fn run_lane(&self, arriving: &Arriving<'_>) -> Result<()> {
         let mut failed = None;
         while self.reaches_peers() {
-            let has = arriving.has.lock().iter().copied().collect();
-            let progress = Progress { spool: arriving.spool, bytes: arriving.bytes, has, failed };
+            let progress = arriving.progress(failed);
             let Some(Transfer { chunk, from }) = self.client.next_transfer(arriving.digest, &progress).await? else {
                 break;
             };
@@ -120,6 +161,10 @@ impl Swarm {
                 _ => None,
             };
             if from.is_none() || failed.is_some() {
+                if arriving.is_only_with_peers {
+                    // The leader hears of the peer, and the whole comes from the store.
+                    return self.client.next_transfer(arriving.digest, &arriving.progress(failed)).await.map(drop);
+                }
                 self.take_from_store(arriving, chunk).await?;
             }
             arriving.has.lock().insert(chunk);

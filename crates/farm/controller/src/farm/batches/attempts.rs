@@ -162,6 +162,7 @@ impl Batches<'_> {
         for slot in heirs {
             let Some(queue) = &mut batch.queue else { break };
             queue.last_end_ns = Some(end_ns);
+            queue.progress.hear_end(record);
             queue.claim(slot);
             let losses = queue.losses.get(&slot).filter(|_| is_trunk).cloned().unwrap_or_default();
             heard.forgotten.extend(queue.finish(id, slot));

@@ -36,7 +36,7 @@ pub(super) fn prefix_until(episode: &Episode, until_ns: Option<u64>) -> Option<P
         _ => vec![episode.point_until(until_ns?)?],
     };
     let stops_ns = episode.follow.as_ref().and(until_ns).map(|until_ns| [until_ns; 2]);
-    Some(Prefix { points, branches: 1, stops_ns, origin: None })
+    Some(Prefix { points, branches: 1, stops_ns, origin: None, start: <_>::default() })
 }
 
 impl Farm {

@@ -123,6 +123,7 @@ impl Boot {
 
     fn note_start(&self, leader: &Leader) {
         let farm = &mut *leader.farm();
+        farm.warmth.note_launch(self.cluster);
         let hosts = farm.clusters.get(&self.cluster).map(Cluster::hosts).unwrap_or_default();
         if let Some(write) =
             farm.queue_mut(&self.batch).and_then(|queue| queue.note_start(&self.batch, self.file, &hosts))

@@ -3,14 +3,14 @@
 
 use crate::farm::state::{Farm, Open};
 use lockstep_episode::Warp;
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 /// A wave that is over sooner is not worth it.
-const LEAST_AGE: Duration = Duration::from_secs(3);
+pub(super) const LEAST_AGE: Duration = Duration::from_secs(3);
 
 impl Farm {
-    /// How many clusters may start beyond the cores, while only this batch waits. Only a farm of one host has any: on
-    /// others, the host that is first to have room may be twice as fast.
+    /// How many clusters may start beyond the cores, while only this batch waits. This is for a farm of one host.
+    /// One of several has [a plan](super::finishing).
     pub(super) fn last_wave(&self, batch: &str) -> Option<usize> {
         let (name, host) = self.hosts.iter().next().filter(|_| self.hosts.len() == 1)?;
         let queue = self.batches[batch].running_queue()?;
@@ -32,10 +32,9 @@ impl Farm {
         // Those that take turns end together, so few may before the batch has its first verdict.
         let wave = if queue.last_end_ns.is_some() { cores } else { cores / 2 };
         // One whose trunk came late need not wait for the smaller ones that started meanwhile.
-        let least_cpus = own.iter().map(|cluster| cluster.episode.cpus()).min()?;
+        let hefts = HashSet::from_iter(own.iter().map(|cluster| cluster.episode.heft()));
         let has_trunk = |prefix| self.warmth.is_warm(name, &prefix) && self.warmth.booting(&prefix).is_empty();
-        let is_overtaken =
-            |open: &Open| open.job.episode.cpus() > least_cpus && queue.prefix(open.job.root).is_some_and(has_trunk);
+        let is_overtaken = |open: &Open| open.exceeds_any(&hefts) && queue.prefix(open.job.root).is_some_and(has_trunk);
         let catches_up = beyond < cores && queue.waiting().any(is_overtaken);
         (queued <= wave).then_some(wave).max(catches_up.then_some(beyond + 1))
     }

@@ -1,6 +1,7 @@
 //! Moving episodes from the queue to hosts. [`lockstep_placing`] says whose turn it is and where there is room.
 
 mod boot;
+mod finishing;
 mod giving_way;
 mod last_wave;
 mod replicas;
@@ -9,6 +10,8 @@ mod step;
 #[cfg(test)]
 mod tests;
 mod turns;
+
+pub use finishing::keep_finishing;
 
 use super::leader::Leader;
 use std::{convert::Infallible, sync::Arc, time::Duration};

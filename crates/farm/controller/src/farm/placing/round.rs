@@ -1,5 +1,7 @@
 //! What a batch does with its turn: fork a trunk, boot an episode, or put a trunk on one more host.
 
+mod stocking;
+
 use super::{
     boot::{Boot, Past},
     replicas,
@@ -14,7 +16,10 @@ use crate::{
     },
     source::{Job, Slot},
 };
-use lockstep_api::{ClusterId, link::Prefix};
+use lockstep_api::{
+    ClusterId,
+    link::{Prefix, Start},
+};
 use lockstep_episode::{PlanNs, PrefixKey};
 use lockstep_placing::{Demand, Passed, Refusal, Served, Size, Urgency};
 use std::{
@@ -22,8 +27,10 @@ use std::{
     sync::Arc,
     time::Instant,
 };
+use stocking::Stocked;
 
 /// How many of a batch's jobs may be passed over, to wait for others' boots or for other hosts. Every round looks at each.
+/// While shared boots are planned, a farm of more cores has as many as twice those.
 const MAX_AWAITING: usize = 1000;
 
 /// Once all room is kept, a round's turns in order end when this many batches have failed to pass.
@@ -48,6 +55,7 @@ pub struct Round<'a> {
     blocked: HashMap<String, HashSet<u32>>,
     /// For each point that boots are on their way to, how many branches wait for those.
     promised: HashMap<PrefixKey, u32>,
+    stocking: stocking::Stocking,
 }
 
 /// The steps that put a trunk on another host, from the last to the first.
@@ -93,6 +101,7 @@ impl<'a> Round<'a> {
             awaiting,
             blocked,
             promised,
+            stocking: <_>::default(),
         }
     }
 
@@ -236,7 +245,7 @@ impl<'a> Round<'a> {
                 return self.share(batch).ok_or(Passed::Blocked);
             };
             let (file, files) = (queue.open(root).expect("it is waiting").job.file, queue.source.files());
-            let may_pass_over = count < Some(MAX_AWAITING);
+            let may_pass_over = count < Some(MAX_AWAITING.max(2 * self.stocking.cores()));
             if !self.blocked.get(batch).is_some_and(|blocked| blocked.contains(&file)) {
                 match self.boot_or_await(batch, root, may_pass_over) {
                     Some(Ok(())) => return Ok(()),
@@ -261,6 +270,11 @@ impl<'a> Round<'a> {
         let Some(prefix) = prefix.filter(|_| self.farm.demands.size(kind, false).outgrown_bytes == 0) else {
             return Some(self.boot_anywhere(batch, root));
         };
+        match self.start_by_stock(batch, root, &prefix) {
+            Some(Stocked::Placed) => return Some(Ok(())),
+            Some(Stocked::Coming) if may_await => return None,
+            _ => {}
+        }
         let coming = self.farm.warmth.coming(&prefix);
         let promised = coming.and_then(|(key, _)| self.promised.get(&key).copied());
         if promised.is_none() && self.boot_near_trunk(batch, root, &prefix) {
@@ -277,21 +291,38 @@ impl<'a> Round<'a> {
 
     /// Places a trunk on a host that keeps its prefix, or else on one that is not booting that already.
     fn boot_near_trunk(&mut self, batch: &str, root: Slot, prefix: &Prefix) -> bool {
+        let booting = self.booting(prefix);
+        self.copy_kept_trunk(batch, root, prefix, &booting)
+            || self.try_start(batch, root, Start::Anywhere, false, |_, host| !booting.contains(host))
+    }
+
+    fn booting(&self, prefix: &Prefix) -> HashSet<String> {
+        self.farm.warmth.booting(prefix).into_iter().map(str::to_owned).collect()
+    }
+
+    fn copy_kept_trunk(&mut self, batch: &str, root: Slot, prefix: &Prefix, booting: &HashSet<String>) -> bool {
+        // One along a recording may have to boot.
+        let is_warm = |farm: &Farm, host: &str| !booting.contains(host) && farm.warmth.is_warm(host, prefix);
+        self.try_start(batch, root, Start::Anywhere, prefix.stops_ns.is_none(), is_warm)
+    }
+
+    /// Places a job if one of the chosen hosts has room. A trunk that `is_copy` of a kept one takes only what its branch will.
+    fn try_start(
+        &mut self,
+        batch: &str,
+        root: Slot,
+        start: Start,
+        is_copy: bool,
+        is_chosen: impl Fn(&Farm, &str) -> bool,
+    ) -> bool {
         let (farm, queue) = (&*self.farm, queue_of(self.farm, batch));
         let open = queue.open(root).expect("it is waiting");
         let (job, (boot, size)) = (&open.job, farm.needs_of(open));
-        // A copy of a kept trunk takes only what its branch will. One along a recording may have to boot.
-        let is_copy = prefix.stops_ns.is_none() && open.is_trunk(root);
-        let copy = if is_copy { Demand { memory_bytes: boot.branch_bytes, ..boot } } else { boot };
-        let booting = farm.warmth.booting(prefix);
-        let choices: [&dyn Fn(&str) -> bool; 2] =
-            [&|host| !booting.contains(host) && farm.warmth.is_warm(host, prefix), &|host| !booting.contains(host)];
-        let placed = [copy, boot].into_iter().zip(choices).find_map(|(demand, is_chosen)| {
-            let is_good = |host: &str| queue.is_fit(job, host) && !farm.evidence.starved.contains_key(host);
-            let hosts = self.plan.try_place(&job.episode, demand, size, |host| is_good(host) && is_chosen(host));
-            Some((hosts?, demand))
-        });
-        placed.map(|(hosts, demand)| self.boot(batch, root, hosts, demand, false)).is_some()
+        let demand =
+            if is_copy && open.is_trunk(root) { Demand { memory_bytes: boot.branch_bytes, ..boot } } else { boot };
+        let is_good = |host: &str| queue.is_fit(job, host) && !farm.evidence.starved.contains_key(host);
+        let hosts = self.plan.try_place(&job.episode, demand, size, |host| is_good(host) && is_chosen(farm, host));
+        hosts.map(|hosts| self.boot(batch, root, hosts, demand, start, false)).is_some()
     }
 
     fn boot_anywhere(&mut self, batch: &str, root: Slot) -> Result<(), Refusal> {
@@ -354,7 +385,7 @@ impl<'a> Round<'a> {
             queue.open_mut(root).expect("it is waiting").waits_since = Some(since);
         }
         let hosts = hosts?;
-        self.boot(batch, root, arranged.unwrap_or(hosts), demand, last_resort);
+        self.boot(batch, root, arranged.unwrap_or(hosts), demand, Start::Anywhere, last_resort);
         Ok(())
     }
 
@@ -391,7 +422,7 @@ impl<'a> Round<'a> {
         let (demand, size) = farm.needs_of(open);
         let hosts = self.plan.try_place(episode, demand, size, is_free)?;
         match step {
-            Share::Follow => self.boot(batch, root, hosts, demand, false),
+            Share::Follow => self.boot(batch, root, hosts, demand, Start::Anywhere, false),
             Share::RunAhead(head, to_ns) => self.send(head.cluster, to_ns),
             Share::Record(head) => {
                 let (leader, open) = (self.leader, self.queue(batch).open_mut(root).expect("it is waiting"));
@@ -401,11 +432,14 @@ impl<'a> Round<'a> {
         Some(())
     }
 
-    fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
+    fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, start: Start, last_resort: bool) {
         let processes = |prefix: &Prefix| self.farm.processes_of(kin(&hosts[0], prefix), &hosts[0]);
         let is_roomy = |prefix: &Prefix| self.plan.has_room_among(processes(prefix), &hosts[0], demand);
-        let mut prefix = queue_of(self.farm, batch).prefix(root).filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
+        let wished = queue_of(self.farm, batch).prefix(root).map(|prefix| Prefix { start, ..prefix });
+        let mut prefix = wished.clone().filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
+        self.stocking.forget_supplies();
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
+        wished.inspect(|prefix| queue.note_placed(prefix));
         let (queued_since, keeping, has_own_seed) =
             (queue.since, queue.source.keeping(), queue.source.gives_own_seeds());
         let open = queue.open_mut(root).expect("it is waiting");
@@ -435,7 +469,7 @@ impl<'a> Round<'a> {
             placed.horizon_ns = Some(*end_ns);
         }
         if let Some(prefix) = &prefix {
-            let may_be_copy = prefix.stops_ns.is_none() && until_ns.is_some();
+            let may_be_copy = prefix.stops_ns.is_none() && until_ns.is_some() && start != Start::Boot;
             placed.is_copy = may_be_copy && self.farm.warmth.is_warm(&placed.parts[0].host, prefix);
             self.farm.warmth.place(cluster, &placed.parts[0].host, prefix);
             placed.kin = Some(kin(&placed.parts[0].host, prefix));

@@ -46,6 +46,13 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     if let Some(extra) = farm.agenda.turns.only().and_then(|batch| farm.last_wave(batch)) {
         farm.plan.room.overbook(0, extra);
     }
+    if let Some((_, hosts)) =
+        farm.agenda.last_wave.as_ref().filter(|(batch, _)| farm.agenda.turns.only() == Some(batch))
+    {
+        for (host, extra) in hosts {
+            farm.plan.index(host).inspect(|host| farm.plan.room.overbook(*host, *extra));
+        }
+    }
 
     let allowance = farm.plan.room.allowance();
     let mut turns = take(&mut farm.agenda.turns);

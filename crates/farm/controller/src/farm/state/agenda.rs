@@ -29,6 +29,8 @@ pub struct Agenda {
     pub served: Served,
     /// Trunks have lately been looked at, for one that must give way.
     pub is_making_way: bool,
+    /// A batch that is near its end, and how many of its clusters some hosts may have beyond their cores.
+    pub last_wave: Option<(String, Vec<(String, usize)>)>,
 }
 
 impl Agenda {

@@ -6,7 +6,7 @@ use crate::{
     store::Write,
 };
 use lockstep_api::ClusterId;
-use lockstep_episode::PlanNs;
+use lockstep_episode::{Heft, PlanNs};
 use lockstep_placing::Kind;
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -80,6 +80,11 @@ impl Open {
 
     pub fn is_wanted_by(&self, source: &dyn Source) -> bool {
         self.pending.iter().any(|pending| source.wants(self.slot(*pending)))
+    }
+
+    /// Whether it is likely to take much longer than some of these.
+    pub fn exceeds_any(&self, hefts: &HashSet<Heft>) -> bool {
+        hefts.iter().any(|other| self.job.episode.heft().exceeds(*other))
     }
 
     pub fn is_trunk(&self, slot: Slot) -> bool {

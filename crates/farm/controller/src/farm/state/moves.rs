@@ -35,6 +35,8 @@ pub struct Moves {
     pub failures: u32,
     /// Its last setback is unlikely to pass soon.
     pub is_stuck: bool,
+    /// How many tries were only to end its batch sooner.
+    pub reliefs: u32,
     /// Its hosts' drains have counted it as failed.
     pub is_unmoved: bool,
 }

@@ -6,15 +6,16 @@ use super::{
     job::{Open, place_of, recording_key},
     loss::Loss,
     outlook::Costs,
+    progress::Progress,
     record::Lease,
     replica::{Recording, Replica},
 };
 use crate::{
-    source::{Job, Slot, Source},
+    source::{Job, Slot, Source, uses_of_trunk},
     store::Write,
 };
 use lockstep_api::{BatchState, Cause, ClusterId, Team, link::Prefix};
-use lockstep_episode::{Episode, PlanNs};
+use lockstep_episode::{Episode, PlanNs, PrefixKey};
 use lockstep_placing::{Kind, Served};
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -69,6 +70,11 @@ pub struct Queue {
     pub unstored: Option<String>,
     /// How far its last episode had got when it ended.
     pub last_end_ns: Option<PlanNs>,
+    pub progress: Progress,
+    /// As [`Source::shared_trunks`] gave it when the first job was taken, less what has been placed since.
+    shared_trunks: Option<HashMap<PrefixKey, u32>>,
+    /// The trunks whose episodes' files have been sent ahead.
+    pub sent_ahead: HashSet<PrefixKey>,
 }
 
 pub fn loss_folder(id: &str) -> String {
@@ -115,6 +121,9 @@ impl Queue {
             costs: Costs::default(),
             unstored: None,
             last_end_ns,
+            progress: Progress::default(),
+            shared_trunks: None,
+            sent_ahead: HashSet::new(),
         }
     }
 
@@ -165,13 +174,12 @@ impl Queue {
         let has_failed =
             self.losses.range(root.with_siblings()).any(|(_, losses)| losses.iter().any(Loss::is_doubtful));
         let points = &open.job.points;
-        // However many branches an episode has, it is one use of a stage.
-        let branches = if points.iter().any(|it| it.steps.is_some()) { 1 } else { open.pending.len().max(1) as u32 };
         (!points.is_empty() && !has_failed && self.suspects(root).is_empty()).then(|| Prefix {
             points: points.clone(),
-            branches,
+            branches: uses_of_trunk(points, open.pending.len()),
             stops_ns: open.job.stops_ns,
             origin: open.job.ancestor.and_then(|ancestor| ancestor.origin),
+            start: <_>::default(),
         })
     }
 
@@ -188,7 +196,25 @@ impl Queue {
         self.open.get_mut(&slot.root())
     }
 
+    /// The last point of a prefix that other jobs have too, and how many runs have yet to start from it.
+    pub fn shared_trunk(&self, prefix: &Prefix) -> Option<(PrefixKey, u32)> {
+        let wanted = self.shared_trunks.as_ref().filter(|_| prefix.stops_ns.is_none())?;
+        prefix.points.iter().rev().find_map(|point| Some((point.key, prefix.branches.max(*wanted.get(&point.key)?))))
+    }
+
+    pub fn note_placed(&mut self, prefix: &Prefix) {
+        for point in &prefix.points {
+            let wanted = self.shared_trunks.as_mut().and_then(|wanted| wanted.get_mut(&point.key));
+            wanted.into_iter().for_each(|wanted| *wanted = wanted.saturating_sub(prefix.branches));
+        }
+    }
+
     fn add(&mut self, mut job: Job) -> Slot {
+        let as_teams = |(mut key, runs)| {
+            self.team.claim(&mut key);
+            (key, runs)
+        };
+        self.shared_trunks.get_or_insert_with(|| self.source.shared_trunks().into_iter().map(as_teams).collect());
         job.points.iter_mut().for_each(|point| self.team.claim(&mut point.key));
         let root = job.root;
         let recording = self.recordings.remove(&root).unwrap_or(Recording::None);

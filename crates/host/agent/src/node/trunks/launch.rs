@@ -85,7 +85,7 @@ impl Launch {
         let (mut restored, mut ahead) = (None, Vec::new());
         for &point in points.iter().rev() {
             let wanted = (1, dated::earliest_boot_ns(&self.spec, point).await);
-            restored = self.node.restore_prefix(point.key, wanted, &self.spec).await;
+            restored = self.node.restore_prefix(point.key, wanted, None, &self.spec).await;
             if restored.is_some() {
                 break;
             }

@@ -33,7 +33,7 @@ use checkpoints::NextCheckpoint;
 use lockstep_api::{
     ClusterId, Result,
     catalog::{Label, Request},
-    link::{KeptTrunk, Prefix},
+    link::{KeptTrunk, Prefix, Start},
 };
 use lockstep_episode::{PrefixKey, SharedPoint};
 use points::{Passed, Route};
@@ -108,7 +108,13 @@ impl State {
         }
         self.trunks.retain(|trunk| is_paused(trunk) && Instant::now() < trunk.expires);
         let idle_bytes = self.trunks.iter().filter(|trunk| self.is_idle(trunk)).map(|trunk| trunk.memory_bytes).sum();
-        (self.trunks.iter().map(|trunk| KeptTrunk { key: trunk.key, left: trunk.boot.left() }).collect(), idle_bytes)
+        (
+            self.trunks
+                .iter()
+                .map(|trunk| KeptTrunk { key: trunk.key, boot: trunk.boot.id, left: trunk.boot.left() })
+                .collect(),
+            idle_bytes,
+        )
     }
 
     /// Drops the idle one that was used longest ago, and gives it for the caller to await its end.
@@ -175,6 +181,11 @@ impl Node {
         spec: &PartSpec,
         lineage: &Arc<ForkLineage>,
     ) -> Option<(Part, ((u64, Duration), Arc<Boot>))> {
+        let preferred = match prefix.start {
+            Start::Anywhere => None,
+            Start::Boot => return None,
+            Start::Stored(boot) => Some(boot),
+        };
         for &point @ SharedPoint { at_ns, key, takers, .. } in prefix.points.iter().rev() {
             if takers.is_some() && !self.state.lock().trunks.iter().any(|trunk| trunk.key == key) {
                 continue;
@@ -184,7 +195,7 @@ impl Node {
                 return Some((copy, ((at_ns, cost), boot)));
             }
             if takers.is_none()
-                && let Some(Restored { part, label, boot }) = self.restore_prefix(key, wanted, spec).await
+                && let Some(Restored { part, label, boot }) = self.restore_prefix(key, wanted, preferred, spec).await
             {
                 if boot.left() > 0
                     && let Ok((paused, _)) = self.copy_to_keep(&part, spec, lineage).await

@@ -1,7 +1,7 @@
 //! Where an agent's trunks outlive it: in its farm's object store, or on a temporary farm's shelf.
 
 use super::shelf::TrunkShelf;
-use crate::snapshot::Key;
+use crate::{node::swarm::Swarm, snapshot::Key};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use lockstep_api::{
     ClusterId, ErrorKind, Object, Result, Space,
@@ -9,7 +9,7 @@ use lockstep_api::{
     link::LEAST_DISK_BYTES,
 };
 use lockstep_client::Client;
-use std::{fs::File, path::PathBuf};
+use std::{fs::File, path::PathBuf, sync::Arc};
 use tempfile::NamedTempFile;
 use tokio::{io::AsyncWriteExt, task::spawn_blocking};
 use tokio_util::io::ReaderStream;
@@ -17,7 +17,7 @@ use tokio_util::io::ReaderStream;
 const BUFFER_BYTES: usize = 1 << 20;
 
 pub enum Store {
-    Farm { client: Box<Client>, token: String, drafts: PathBuf },
+    Farm { client: Box<Client>, token: String, drafts: PathBuf, swarm: Arc<Swarm> },
     Shelf(TrunkShelf),
 }
 
@@ -71,20 +71,26 @@ impl Store {
     /// Gives its size.
     pub async fn put(&self, id: ClusterId, Draft { file, upload }: Draft) -> Result<u64> {
         let bytes = file.metadata()?.len();
-        if let (Self::Farm { client, .. }, Some(upload)) = (self, upload) {
+        if let (Self::Farm { client, swarm, .. }, Some(upload)) = (self, upload) {
             let read = |file| ReaderStream::with_capacity(file, BUFFER_BYTES);
             let body = || tokio::fs::File::open(upload.path().to_owned()).map_ok(read).try_flatten_stream().boxed();
             client.put_object(&object(id), bytes, body).await?;
+            // Without that, it comes from the store.
+            let _ = swarm.announce(&id.to_string(), file, bytes).await;
         }
         Ok(bytes)
     }
 
     pub async fn get(&self, trunk: &StoredTrunk) -> Result<File> {
-        let (client, drafts) = match self {
-            Self::Farm { client, drafts, .. } => (client, drafts),
+        let (client, drafts, swarm) = match self {
+            Self::Farm { client, drafts, swarm, .. } => (client, drafts, swarm),
             Self::Shelf(shelf) => return Ok(shelf.open(trunk.label.id)?),
         };
-        self.check_room(trunk.bytes().unwrap_or(0))?;
+        let bytes = trunk.bytes().unwrap_or(0);
+        self.check_room(bytes)?;
+        if let Some(file) = swarm.fetch_announced(&trunk.label.id.to_string(), bytes, drafts).await? {
+            return Ok(file);
+        }
         let fetch = || async {
             let mut body = client.get_object(&object(trunk.label.id)).await?;
             let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(drafts)?);

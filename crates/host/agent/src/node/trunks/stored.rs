@@ -3,16 +3,15 @@
 use super::{Boot, LEASE_MS, periodic, replayed::Past};
 use crate::{
     Command, Part, PartSpec, RestoreAs,
-    node::{Node, parts::remove_folder},
-    replay::{VERSION, host_register_sets},
+    node::{Node, load::CPU_KIND, parts::remove_folder},
+    replay::VERSION,
     snapshot::Snapshot,
 };
 use futures_util::future::try_join_all;
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
-    catalog::{Label, Request, StoredTrunk},
+    catalog::{self, Label, Request, StoredTrunk},
 };
-use lockstep_device::Cpu;
 use lockstep_episode::{Episode, Member, PrefixKey, Source};
 use std::{
     ops::Range,
@@ -26,10 +25,8 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// One more is tried after one that cannot be used.
 const MAX_TRIES: usize = 2;
 
-/// Other builds, and other kinds of CPU, have trunks of their own.
 pub(super) fn key_here(key: PrefixKey) -> [u8; 32] {
-    let named = (key, &*VERSION, Cpu::of_this_host(), host_register_sets());
-    blake3::hash(&postcard::to_stdvec(&named).expect("it is plain data")).into()
+    catalog::key_for(key, &VERSION, *CPU_KIND)
 }
 
 /// A temporary farm may read an image in place, and a key then names it only by its path.
@@ -55,22 +52,24 @@ impl Node {
         &self,
         key: PrefixKey,
         (branches, earliest_ns): (u32, u64),
+        preferred: Option<ClusterId>,
         spec: &PartSpec,
     ) -> Option<Restored> {
         let until_ns =
             spec.until_ns.filter(|_| spec.steered).unwrap_or(u64::MAX).min(spec.episode.limit_ns.saturating_sub(1));
         let serves = |label: &Label| label.past.is_none() && label.epoch_ns >= earliest_ns && label.at_ns <= until_ns;
-        self.restore_latest(&[key], branches, spec, RestoreAs::Continuation, serves).await
+        self.restore_latest(&[key], (branches, preferred), spec, RestoreAs::Continuation, serves).await
     }
 
     /// From the trunk of the boot whose recording the launch follows.
     pub(super) async fn restore_head(&self, key: PrefixKey, boot: ClusterId, spec: &PartSpec) -> Option<Restored> {
-        self.restore_latest(&[key], 0, spec, RestoreAs::Continuation, |label| label.boot == boot).await
+        self.restore_latest(&[key], (0, None), spec, RestoreAs::Continuation, |label| label.boot == boot).await
     }
 
     /// From the last checkpoint of these earlier attempts of the same episode.
     pub(super) async fn restore_attempt(&self, attempts: &[ClusterId], spec: &PartSpec) -> Option<Restored> {
-        self.restore_latest(&periodic::keys_of(attempts.iter().copied()), 0, spec, RestoreAs::Attempt, |_| true).await
+        self.restore_latest(&periodic::keys_of(attempts.iter().copied()), (0, None), spec, RestoreAs::Attempt, |_| true)
+            .await
     }
 
     /// From a trunk along the launch's recording, or a checkpoint of the recorded run, between these times.
@@ -88,13 +87,13 @@ impl Node {
             false => periodic::past_of(&as_it_ran, label.at_ns),
         };
         let serves = |it: &Label| times_ns.contains(&it.at_ns) && it.past.is_some() && it.past == past(it);
-        self.restore_latest(&keys, 0, spec, RestoreAs::Continuation, serves).await
+        self.restore_latest(&keys, (0, None), spec, RestoreAs::Continuation, serves).await
     }
 
     async fn restore_latest(
         &self,
         keys: &[PrefixKey],
-        branches: u32,
+        (branches, preferred): (u32, Option<ClusterId>),
         spec: &PartSpec,
         how: RestoreAs,
         serves: impl Fn(&Label) -> bool,
@@ -108,7 +107,9 @@ impl Node {
             };
             let lists = keys.iter().map(|key| self.store.ask(Request::List { key: key_here(*key) }));
             let listed = try_join_all(lists).await.ok()?.into_iter().flatten().filter(may_serve);
-            let trunk = listed.max_by_key(|trunk| (trunk.label.at_ns, trunk.bytes().is_some()))?;
+            let trunk = listed.max_by_key(|trunk| {
+                (trunk.label.at_ns, trunk.bytes().is_some(), Some(trunk.label.boot) == preferred)
+            })?;
             if trunk.bytes().is_none() {
                 tokio::time::sleep(WATCH_GAP).await;
                 continue;
