@@ -140,9 +140,10 @@ impl Room {
         hosts.iter().for_each(|host| self.change_for_round(*host, |_, usage| usage.charge(part)));
     }
 
-    /// Lets a host take this many busy clusters more than it has cores.
+    /// Lets a host take this many busy clusters more than it has cores, for the rest of the round.
     pub fn overbook(&mut self, host: usize, clusters: usize) {
-        self.change_for_round(host, |offer, _| offer.cores += clusters);
+        let cores = self.before.get(&host).map_or(self.hosts[host].offer.cores, |(offer, _)| offer.cores);
+        self.change_for_round(host, |offer, _| offer.cores = cores + clusters);
     }
 
     pub fn end_round(&mut self) {

@@ -7,7 +7,7 @@ use crate::farm::{
     clusters::moving::Mover,
     draining::{MOVES_AT_ONCE, demand_of},
     leader::Leader,
-    state::{Cluster, Farm, Host, Open, Origin, Pacing, Queue},
+    state::{Cluster, Farm, Host, LastWave, Open, Origin, Pacing, Queue},
 };
 use itertools::Itertools;
 use lockstep_api::ClusterId;
@@ -143,8 +143,8 @@ fn finish(leader: &Arc<Leader>, farm: &mut Farm, batch: String) {
         slowness: pacing.slowness(place.name),
         work: place.clusters.iter().map(work).collect(),
     };
-    let Finish { starts, moves } =
-        Finish::plan(&Vec::from_iter(places.iter().map(backlog)), &farm.queued(queue, &pacing, &running));
+    let queued = farm.queued(queue, &pacing, &running);
+    let Finish { starts, moves } = Finish::plan(&Vec::from_iter(places.iter().map(backlog)), &queued);
     // A trunk that has started early needs the same allowance for its branch.
     let extra = |(place, starts): (&Place, usize)| {
         let is_due = starts > 0 || place.clusters.iter().any(|(_, cluster)| cluster.is_trunk());
@@ -154,7 +154,8 @@ fn finish(leader: &Arc<Leader>, farm: &mut Farm, batch: String) {
     let target = |to: usize| places[to].host.record.agent.name.clone();
     let moves = Vec::from_iter(moves.iter().map(|it| (places[it.from].clusters[it.cluster].0, target(it.to))));
     if !extras.is_empty() {
-        farm.agenda.last_wave = Some((batch, extras));
+        let overtakers = queued.iter().any(|episode| episode.is_overtaken).then_some(running);
+        farm.agenda.last_wave = Some(Arc::new(LastWave { batch, extras, overtakers }));
         leader.replan.notify_one();
     }
     farm.plan();

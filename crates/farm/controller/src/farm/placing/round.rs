@@ -12,7 +12,9 @@ use crate::{
         batches::recording::take_recording,
         clusters::launch::Sharing,
         leader::Leader,
-        state::{Activity, Allowed, Cluster, Farm, Fitness, Open, Origin, Plan, Queue, Recording, Replica, kin},
+        state::{
+            Activity, Allowed, Cluster, Farm, Fitness, LastWave, Open, Origin, Plan, Queue, Recording, Replica, kin,
+        },
     },
     source::{Job, Slot},
 };
@@ -56,6 +58,7 @@ pub struct Round<'a> {
     /// For each point that boots are on their way to, how many branches wait for those.
     promised: HashMap<PrefixKey, u32>,
     stocking: stocking::Stocking,
+    wave: Option<Arc<LastWave>>,
 }
 
 /// The steps that put a trunk on another host, from the last to the first.
@@ -102,6 +105,18 @@ impl<'a> Round<'a> {
             blocked,
             promised,
             stocking: <_>::default(),
+            wave: None,
+        }
+    }
+
+    /// Overbooks hosts for this wave, in place of any other.
+    pub fn allow(&mut self, wave: Option<Arc<LastWave>>) {
+        let earlier = std::mem::replace(&mut self.wave, wave);
+        let undone = earlier.iter().flat_map(|wave| &wave.extras).map(|(host, _)| (host, 0));
+        for (host, extra) in
+            undone.chain(self.wave.iter().flat_map(|wave| &wave.extras).map(|(host, extra)| (host, *extra)))
+        {
+            self.plan.index(host).inspect(|host| self.plan.room.overbook(*host, extra));
         }
     }
 
@@ -245,6 +260,16 @@ impl<'a> Round<'a> {
                 return self.share(batch).ok_or(Passed::Blocked);
             };
             let (file, files) = (queue.open(root).expect("it is waiting").job.file, queue.source.files());
+            // The longest come first, so the places that were meant for them end with the first that is not.
+            let open = queue_of(self.farm, batch).open(root).expect("it is waiting");
+            if self
+                .wave
+                .as_ref()
+                .and_then(|wave| wave.overtakers.as_ref())
+                .is_some_and(|hefts| !open.exceeds_any(hefts))
+            {
+                self.allow(None);
+            }
             let may_pass_over = count < Some(MAX_AWAITING.max(2 * self.stocking.cores()));
             if !self.blocked.get(batch).is_some_and(|blocked| blocked.contains(&file)) {
                 match self.boot_or_await(batch, root, may_pass_over) {

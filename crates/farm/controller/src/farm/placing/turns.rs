@@ -46,17 +46,12 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     if let Some(extra) = farm.agenda.turns.only().and_then(|batch| farm.last_wave(batch)) {
         farm.plan.room.overbook(0, extra);
     }
-    if let Some((_, hosts)) =
-        farm.agenda.last_wave.as_ref().filter(|(batch, _)| farm.agenda.turns.only() == Some(batch))
-    {
-        for (host, extra) in hosts {
-            farm.plan.index(host).inspect(|host| farm.plan.room.overbook(*host, *extra));
-        }
-    }
+    let wave = farm.agenda.last_wave.clone().filter(|wave| farm.agenda.turns.only() == Some(&wave.batch));
 
     let allowance = farm.plan.room.allowance();
     let mut turns = take(&mut farm.agenda.turns);
     let mut round = Round::new(leader, farm);
+    round.allow(wave);
     let is_cut_short =
         (0..MOST_TURNS).all(|_| !round.is_full() && round.grants() < allowance && give_turn(&mut round, &mut turns));
     let is_held_back = round.grants() >= allowance;

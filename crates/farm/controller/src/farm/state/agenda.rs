@@ -4,10 +4,12 @@
 
 use crate::source::Slot;
 use lockstep_api::Team;
+use lockstep_episode::Heft;
 use lockstep_placing::{Served, Shares};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     ops::Bound::{Excluded, Unbounded},
+    sync::Arc,
 };
 
 /// How many batches each round looks at for no reason of their own.
@@ -29,8 +31,16 @@ pub struct Agenda {
     pub served: Served,
     /// Trunks have lately been looked at, for one that must give way.
     pub is_making_way: bool,
-    /// A batch that is near its end, and how many of its clusters some hosts may have beyond their cores.
-    pub last_wave: Option<(String, Vec<(String, usize)>)>,
+    pub last_wave: Option<Arc<LastWave>>,
+}
+
+/// The clusters that a batch which is near its end may have beyond the cores.
+pub struct LastWave {
+    pub batch: String,
+    /// How many, for some hosts.
+    pub extras: Vec<(String, usize)>,
+    /// If set, those places are only for episodes that exceed one of these. They may have to wait for a snapshot.
+    pub overtakers: Option<HashSet<Heft>>,
 }
 
 impl Agenda {

@@ -38,6 +38,7 @@ mod uncommitted;
 mod verdict;
 mod warmth;
 
+pub use agenda::LastWave;
 pub use audits::{Audit, Audits, odd_one_out};
 pub use backoff::Backoff;
 pub use batch::{
