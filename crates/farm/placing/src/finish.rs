@@ -11,7 +11,7 @@ const MARGIN: f64 = 1.3;
 const MOST_FOR_A_CORE: usize = 2;
 /// A move must end its cluster sooner by this share, and by this many seconds. Less may be an error of the estimates.
 const LEAST_GAIN: (f64, f64) = (0.15, 2.0);
-/// Only a cluster that would end after this share of the batch's time is worth a move.
+/// A cluster that would end before this share of the batch's time moves only to an idle core.
 const LATE: f64 = 0.75;
 /// Each looks at every host.
 const MOST_MOVES: usize = 64;
@@ -101,7 +101,14 @@ impl Finish {
     pub fn plan(hosts: &[Backlog], queued: &[Queued]) -> Self {
         let mut sums = Vec::from_iter(hosts.iter().map(Sum::of));
         let starts = deal(hosts, &mut sums, queued);
-        Self { starts, moves: relieve(hosts, &mut sums) }
+        // Until all have a host, the rest of the queue evens things out for nothing.
+        let dealt = sums.iter().zip(hosts).map(|(sum, host)| sum.clusters - host.work.len()).sum::<usize>();
+        let is_all_placed = dealt == queued.len()
+            && sums
+                .iter()
+                .zip(hosts)
+                .all(|(sum, host)| sum.clusters <= host.work.len().max(MOST_FOR_A_CORE * host.cores));
+        Self { starts, moves: if is_all_placed { relieve(hosts, &mut sums) } else { Vec::new() } }
     }
 }
 
@@ -137,7 +144,7 @@ fn deal(hosts: &[Backlog], sums: &mut [Sum], queued: &[Queued]) -> Vec<usize> {
 /// Takes clusters from the hosts that would end last, to wherever they would end much sooner.
 fn relieve(hosts: &[Backlog], sums: &mut [Sum]) -> Vec<Relief> {
     let last = sums.iter().map(|sum| sum.end()).fold(0.0, f64::max);
-    let mut late = Vec::from_iter((0..hosts.len()).filter(|host| sums[*host].end() >= LATE * last));
+    let mut late = Vec::from_iter(0..hosts.len());
     late.sort_by(|first, second| sums[*second].end().total_cmp(&sums[*first].end()));
     let (mut moves, mut tries) = (Vec::<Relief>::new(), 0..MOST_MOVES);
     // In turns, so that one host does not take all the room that there is.
@@ -149,11 +156,9 @@ fn relieve(hosts: &[Backlog], sums: &mut [Sum]) -> Vec<Relief> {
                 let (seconds, delay, end) = (work.seconds, work.move_seconds?, sums[from].end_of(work.seconds));
                 let latest = (end * (1.0 - LEAST_GAIN.0)).min(end - LEAST_GAIN.1);
                 let end_at = |to: usize| sums[to].with(seconds, delay).end_of(seconds + delay / sums[to].slowness);
-                let roomy = (0..hosts.len())
-                    .filter(|to| *to != from && sums[*to].clusters < (MOST_FOR_A_CORE + 1) * hosts[*to].cores);
-                let to = roomy
-                    .filter(|_| end >= LATE * last)
-                    .min_by(|one, other| end_at(*one).total_cmp(&end_at(*other)))?;
+                let most = |to: usize| hosts[to].cores * if end >= LATE * last { MOST_FOR_A_CORE + 1 } else { 1 };
+                let roomy = (0..hosts.len()).filter(|to| *to != from && sums[*to].clusters < most(*to));
+                let to = roomy.min_by(|one, other| end_at(*one).total_cmp(&end_at(*other)))?;
                 // The move that leaves least of this host's delay is the best.
                 let left = sums[from].without(seconds).end_of(0.0).max(end_at(to)) - end;
                 (end_at(to) <= latest).then_some((left, Relief { from, cluster, to }, seconds, delay))

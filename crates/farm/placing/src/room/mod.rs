@@ -146,6 +146,14 @@ impl Room {
         self.change_for_round(host, |offer, _| offer.cores = cores + clusters);
     }
 
+    /// Gives a host the cores for just this many more busy clusters, if it has fewer.
+    pub fn overbook_for(&mut self, host: usize, clusters: usize) {
+        self.overbook(host, 0);
+        let Host { offer, machine, .. } = &self.hosts[host];
+        let needed = (machine.now.used.cores - host::SPARE_CORES).ceil() as usize + clusters;
+        self.overbook(host, if clusters > 0 { needed.saturating_sub(offer.cores) } else { 0 });
+    }
+
     pub fn end_round(&mut self) {
         std::mem::take(&mut self.before).into_iter().for_each(|(host, (offer, usage))| self.set(host, offer, usage));
         (self.kept, self.all_kept, self.passable) = Default::default();

@@ -107,10 +107,10 @@ impl Farm {
         self.batches[batch].running_queue().and_then(|queue| queue.open(*slot)).map_or(0, |open| open.pending.len())
     }
 
-    /// The episodes that any host could start, in their order. There are none if many must be forked where their trunks are.
-    fn queued(&self, queue: &Queue, pacing: &Pacing, running: &HashSet<Heft>) -> Vec<Queued> {
+    /// The episodes that have no host yet, in their order. It cannot say if many must be forked where their trunks are.
+    fn queued(&self, queue: &Queue, pacing: &Pacing, running: &HashSet<Heft>) -> Option<Vec<Queued>> {
         if queue.waiting().any(|open| open.pending.len() > 1 || open.job.episode.warp == Warp::Off) {
-            return Vec::new();
+            return None;
         }
         let has_trunk = |open: &Open| queue.prefix(open.job.root).is_some_and(|it| self.warmth.has_booted(&it));
         let queued = |open: &Open| Queued {
@@ -119,9 +119,12 @@ impl Farm {
         };
         let mut all = Vec::from_iter(queue.waiting().filter(|open| open.replicas.is_empty()).map(queued));
         // The longest come first, so the last that has been taken from the source is a guide to the rest.
-        let rest = all.last().map(|last| Queued { is_overtaken: false, ..*last });
-        all.extend(rest.into_iter().cycle().take(queue.source.left().unwrap_or(0) as usize));
-        all
+        let rest = |last| Queued { is_overtaken: false, ..queued(last) };
+        let left = queue.source.left()? as usize;
+        if left > 0 {
+            all.extend(std::iter::repeat_n(rest(queue.last_taken()?), left));
+        }
+        Some(all)
     }
 }
 
@@ -143,21 +146,19 @@ fn finish(leader: &Arc<Leader>, farm: &mut Farm, batch: String) {
         slowness: pacing.slowness(place.name),
         work: place.clusters.iter().map(work).collect(),
     };
-    let queued = farm.queued(queue, &pacing, &running);
+    let Some(queued) = farm.queued(queue, &pacing, &running) else { return };
     let Finish { starts, moves } = Finish::plan(&Vec::from_iter(places.iter().map(backlog)), &queued);
-    // A trunk that has started early needs the same allowance for its branch.
-    let extra = |(place, starts): (&Place, usize)| {
-        let is_due = starts > 0 || place.clusters.iter().any(|(_, cluster)| cluster.is_trunk());
-        Some((place.name.clone(), (place.clusters.len() + starts).checked_sub(place.cores).filter(|_| is_due)?))
+    // Clusters take no turns while they start, so many at once would starve the rest.
+    let at_once = |(place, starts): (&Place, usize)| {
+        let starting = place.clusters.iter().filter(|(_, it)| it.is_preparing() || it.is_trunk()).count();
+        (place.name.clone(), starts.min((place.cores / 4).max(2).saturating_sub(starting)))
     };
-    let extras = Vec::from_iter(places.iter().zip(starts).filter_map(extra));
+    let starts = places.iter().zip(starts).map(at_once).filter(|(_, starts)| *starts > 0).collect();
     let target = |to: usize| places[to].host.record.agent.name.clone();
     let moves = Vec::from_iter(moves.iter().map(|it| (places[it.from].clusters[it.cluster].0, target(it.to))));
-    if !extras.is_empty() {
-        let overtakers = queued.iter().any(|episode| episode.is_overtaken).then_some(running);
-        farm.agenda.last_wave = Some(Arc::new(LastWave { batch, extras, overtakers }));
-        leader.replan.notify_one();
-    }
+    let overtakers = queued.iter().any(|episode| episode.is_overtaken).then_some(running);
+    farm.agenda.last_wave = Some(LastWave { batch, starts, overtakers });
+    leader.replan.notify_one();
     farm.plan();
     moves.into_iter().for_each(|(id, target)| relieve(leader, farm, id, &target));
 }

@@ -58,7 +58,7 @@ pub struct Round<'a> {
     /// For each point that boots are on their way to, how many branches wait for those.
     promised: HashMap<PrefixKey, u32>,
     stocking: stocking::Stocking,
-    wave: Option<Arc<LastWave>>,
+    has_wave: bool,
 }
 
 /// The steps that put a trunk on another host, from the last to the first.
@@ -105,19 +105,21 @@ impl<'a> Round<'a> {
             blocked,
             promised,
             stocking: <_>::default(),
-            wave: None,
+            has_wave: false,
         }
     }
 
-    /// Overbooks hosts for this wave, in place of any other.
-    pub fn allow(&mut self, wave: Option<Arc<LastWave>>) {
-        let earlier = std::mem::replace(&mut self.wave, wave);
-        let undone = earlier.iter().flat_map(|wave| &wave.extras).map(|(host, _)| (host, 0));
-        for (host, extra) in
-            undone.chain(self.wave.iter().flat_map(|wave| &wave.extras).map(|(host, extra)| (host, *extra)))
-        {
-            self.plan.index(host).inspect(|host| self.plan.room.overbook(*host, extra));
+    /// Opens or shuts the places that the [last wave](LastWave) has beyond the cores.
+    pub fn allow_wave(&mut self, is_allowed: bool) {
+        if std::mem::replace(&mut self.has_wave, is_allowed) != is_allowed {
+            for (host, starts) in self.farm.agenda.last_wave.iter().flat_map(|wave| &wave.starts) {
+                self.plan.overbook_for(host, if is_allowed { *starts } else { 0 });
+            }
         }
+    }
+
+    fn wave(&self) -> Option<&LastWave> {
+        self.farm.agenda.last_wave.as_ref().filter(|_| self.has_wave)
     }
 
     /// Whether there is little use in further turns.
@@ -183,11 +185,15 @@ impl<'a> Round<'a> {
     /// Has a replica whose hosts have room fork a branch, or move on to one.
     fn use_replica(&mut self, batch: &str, urgency: Urgency) -> bool {
         let (farm, plan, forks) = (&*self.farm, &mut self.plan, &self.forks);
+        let is_ending = farm.agenda.last_wave.as_ref().is_some_and(|wave| wave.batch == batch);
         let mut take = |open: &Open, replica: &Replica| {
             let step = Step::of(farm, plan, open, replica).filter(|_| replica.activity == Activity::Idle)?;
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
+            // An only branch has its trunk's place, which may be beyond the cores.
+            let has_place = is_ending && open.job.episode.branches.len() == 1;
+            let mut takes = |needed| plan.take_beside(step.processes, &step.hosts, needed, urgency);
             ((step.next.0 == replica.at_ns || !is_needed_here)
-                && plan.take_beside(step.processes, &step.hosts, step.needed, urgency))
+                && (takes(step.needed) || has_place && takes(Demand { cores: 0.0, ..step.needed })))
             .then(|| (*replica, step.next.0, open.slot(step.next), step.demand))
         };
         let found =
@@ -262,13 +268,8 @@ impl<'a> Round<'a> {
             let (file, files) = (queue.open(root).expect("it is waiting").job.file, queue.source.files());
             // The longest come first, so the places that were meant for them end with the first that is not.
             let open = queue_of(self.farm, batch).open(root).expect("it is waiting");
-            if self
-                .wave
-                .as_ref()
-                .and_then(|wave| wave.overtakers.as_ref())
-                .is_some_and(|hefts| !open.exceeds_any(hefts))
-            {
-                self.allow(None);
+            if self.wave().and_then(|wave| wave.overtakers.as_ref()).is_some_and(|hefts| !open.exceeds_any(hefts)) {
+                self.allow_wave(false);
             }
             let may_pass_over = count < Some(MAX_AWAITING.max(2 * self.stocking.cores()));
             if !self.blocked.get(batch).is_some_and(|blocked| blocked.contains(&file)) {
@@ -463,6 +464,8 @@ impl<'a> Round<'a> {
         let wished = queue_of(self.farm, batch).prefix(root).map(|prefix| Prefix { start, ..prefix });
         let mut prefix = wished.clone().filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
         self.stocking.forget_supplies();
+        let starts = self.farm.agenda.last_wave.as_mut().and_then(|wave| wave.starts.get_mut(&hosts[0]));
+        starts.into_iter().for_each(|starts| *starts = starts.saturating_sub(1));
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
         wished.inspect(|prefix| queue.note_placed(prefix));
         let (queued_since, keeping, has_own_seed) =

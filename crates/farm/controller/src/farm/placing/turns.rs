@@ -46,12 +46,16 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     if let Some(extra) = farm.agenda.turns.only().and_then(|batch| farm.last_wave(batch)) {
         farm.plan.room.overbook(0, extra);
     }
-    let wave = farm.agenda.last_wave.clone().filter(|wave| farm.agenda.turns.only() == Some(&wave.batch));
+    let has_wave = farm
+        .agenda
+        .last_wave
+        .as_ref()
+        .is_some_and(|wave| farm.agenda.turns.only().is_some_and(|only| *only == wave.batch));
 
     let allowance = farm.plan.room.allowance();
     let mut turns = take(&mut farm.agenda.turns);
     let mut round = Round::new(leader, farm);
-    round.allow(wave);
+    round.allow_wave(has_wave);
     let is_cut_short =
         (0..MOST_TURNS).all(|_| !round.is_full() && round.grants() < allowance && give_turn(&mut round, &mut turns));
     let is_held_back = round.grants() >= allowance;

@@ -7,9 +7,8 @@ use lockstep_api::Team;
 use lockstep_episode::Heft;
 use lockstep_placing::{Served, Shares};
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ops::Bound::{Excluded, Unbounded},
-    sync::Arc,
 };
 
 /// How many batches each round looks at for no reason of their own.
@@ -31,14 +30,14 @@ pub struct Agenda {
     pub served: Served,
     /// Trunks have lately been looked at, for one that must give way.
     pub is_making_way: bool,
-    pub last_wave: Option<Arc<LastWave>>,
+    pub last_wave: Option<LastWave>,
 }
 
 /// The clusters that a batch which is near its end may have beyond the cores.
 pub struct LastWave {
     pub batch: String,
-    /// How many, for some hosts.
-    pub extras: Vec<(String, usize)>,
+    /// How many more episodes may start on some hosts. They are counted, since one that waits for its turn seems to need no core.
+    pub starts: HashMap<String, usize>,
     /// If set, those places are only for episodes that exceed one of these. They may have to wait for a snapshot.
     pub overtakers: Option<HashSet<Heft>>,
 }

@@ -128,6 +128,10 @@ impl Plan {
         hosts.iter().filter_map(most).min().unwrap_or((u64::MAX, ""))
     }
 
+    pub fn overbook_for(&mut self, host: &str, clusters: usize) {
+        self.index(host).inspect(|host| self.room.overbook_for(*host, clusters));
+    }
+
     pub fn left_bytes(&self, host: &str) -> Option<u64> {
         Some(self.room.left_bytes(self.index(host)?))
     }

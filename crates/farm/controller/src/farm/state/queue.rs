@@ -234,6 +234,11 @@ impl Queue {
         self.waiting().chain(self.open.values()).next().map(|open| open.kind)
     }
 
+    /// Of the jobs that are under way or waiting, the one that the source gave last.
+    pub fn last_taken(&self) -> Option<&Open> {
+        self.open.values().max_by_key(|open| open.job.rank)
+    }
+
     /// Takes another job from the source, and gives its root.
     pub fn open_next(&mut self) -> Option<Slot> {
         self.source.next().map(|job| self.add(job))
