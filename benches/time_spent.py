@@ -88,7 +88,7 @@ def show_limit(hosts: list[Host], reports: list[Row], figures: Row) -> None:
     first = min((seconds for seconds in boots.values() if seconds > 0), default=0.0)
     work = sum(report["wall_seconds"] for report in reports) + sum(max(it - first, 0) for it in boots.values())
     cores = sum(host.cores for host in hosts)
-    longest = max(report["shared_seconds"] + report["wall_seconds"] for report in reports)
+    longest = max(report["shared_seconds"] + report["wall_seconds"] for report in reports if report["attempts"] == 1)
     limit = max(first + work / cores, longest)
     rows: list[list[object]] = [
         [

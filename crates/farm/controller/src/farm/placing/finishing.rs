@@ -7,7 +7,7 @@ use crate::farm::{
     clusters::moving::Mover,
     draining::{MOVES_AT_ONCE, demand_of},
     leader::Leader,
-    state::{Cluster, Farm, Host, LastWave, Open, Origin, Pacing, Queue},
+    state::{Cluster, Clusters, Farm, Host, LastWave, Open, Origin, Pacing, Queue},
 };
 use itertools::Itertools;
 use lockstep_api::ClusterId;
@@ -43,11 +43,18 @@ fn takes_turns(cluster: &Cluster) -> bool {
     cluster.parts.len() == 1 && cluster.episode.warp != Warp::Off && cluster.parts[0].has_guests()
 }
 
-/// How long a cluster would stand still for a move, if one may be tried. `journal/whole-farm.md` has the measurements.
+/// What a move would cost a cluster and two full hosts, if one may be tried: journal/whole-farm.md.
 fn move_seconds(cluster: &Cluster) -> Option<f64> {
     let may = cluster.may_try_to_move() && !cluster.is_trunk() && cluster.moves.reliefs < MOST_RELIEFS;
     let size = cluster.size();
-    may.then_some(1.0 + 0.015 * size.processes as f64 + 5e-9 * size.memory_bytes as f64)
+    may.then_some(1.0 + 0.08 * size.processes as f64 + 5e-9 * size.memory_bytes as f64)
+}
+
+/// Whether a host can take this much more, and still let its clusters grow by half. Those that take turns all end late.
+fn can_spare(clusters: &Clusters, host: &Host, bytes: u64) -> bool {
+    let held: u64 =
+        clusters.on(&host.record.agent.name).map(|(_, it)| it.size().memory_bytes / it.parts.len() as u64).sum();
+    host.load.available_memory_bytes >= held / 2 + bytes
 }
 
 /// A host as the plan sees it.
@@ -153,7 +160,13 @@ fn finish(leader: &Arc<Leader>, farm: &mut Farm, batch: String) {
         let starting = place.clusters.iter().filter(|(_, it)| it.is_preparing() || it.is_trunk()).count();
         (place.name.clone(), starts.min((place.cores / 4).max(2).saturating_sub(starting)))
     };
-    let starts = places.iter().zip(starts).map(at_once).filter(|(_, starts)| *starts > 0).collect();
+    let starts = places
+        .iter()
+        .zip(starts)
+        .filter(|(place, _)| can_spare(&farm.clusters, place.host, 0))
+        .map(at_once)
+        .filter(|(_, starts)| *starts > 0)
+        .collect();
     let target = |to: usize| places[to].host.record.agent.name.clone();
     let moves = Vec::from_iter(moves.iter().map(|it| (places[it.from].clusters[it.cluster].0, target(it.to))));
     let overtakers = queued.iter().any(|episode| episode.is_overtaken).then_some(running);
@@ -171,7 +184,11 @@ fn relieve(leader: &Arc<Leader>, farm: &mut Farm, id: ClusterId, target: &str) {
     let leaving = clusters.on(&part.host).filter(|(_, cluster)| !cluster.moves.targets.is_empty()).count();
     let demand = Demand { cores: 0.0, ..demand_of(cluster, part) };
     let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
+    // A save takes as much memory again. A moved cluster shares none with its trunk, so it is larger than it was.
+    let arriving = || clusters.iter().filter(|(_, it)| it.moves.targets.iter().any(|host| host == target)).count();
     if leaving < MOVES_AT_ONCE
+        && old.load.available_memory_bytes >= 4 * demand.memory_bytes
+        && can_spare(clusters, new, 2 * demand.memory_bytes * (arriving() as u64 + 1))
         && (&new.record.agent.build, new.load.cpu_kind) == (&old.record.agent.build, old.load.cpu_kind)
         && !evidence.starved.contains_key(target)
         && !cluster.moves.shunned.iter().any(|host| host == target)

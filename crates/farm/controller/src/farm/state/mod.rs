@@ -67,6 +67,7 @@ pub use record::{
 pub use replica::{Activity, Recording, Replica};
 pub use shared_read::STATUS_RETRY_GAP;
 pub use starvation::starved;
+pub use table::Clusters;
 pub use totals::Totals;
 #[cfg(test)]
 pub use tracked::USES;
