@@ -509,6 +509,9 @@ pub struct PartMember {
     pub state: MemberState,
     pub offset_ns: u64,
     pub exit_code: Option<i32>,
+    /// Its first address, once a `readdress` has changed that.
+    #[serde(default)]
+    pub moved_to: Option<std::net::Ipv4Addr>,
 }
 
 /// What a part hands in when it ends.

@@ -382,3 +382,13 @@ fn workers_can_have_a_size_of_their_own_and_keys_are_rsa_unless_asked() {
     assert_eq!(gates, json!({ "PublicKeysECDSA": true }));
     assert!(load_with("[kubernetes]\nkeys = 'dsa'", "").unwrap_err().message.contains("`keys` cannot be dsa"));
 }
+
+#[test]
+fn no_fault_gives_a_node_another_address() {
+    let cluster = format!("[kubernetes]\nworkers = 1\n{TEST}[[member]]\nname = 'db'\ncommand = ['true']\n");
+    let refusal = load_with(&format!("{cluster}[[fault]]\nat = '1s'\nreaddress = 'kind-worker'"), "").unwrap_err();
+    assert!(refusal.to_string().contains("`kind-worker` is part of a Kubernetes cluster"), "{refusal}");
+    let episode = load(&format!("fork_at = '1s'\n{cluster}[[sweep]]\ncount = 20\nactions = ['readdress']"));
+    let drawn = Vec::from_iter(episode.branches.iter().flat_map(|it| &it.faults).map(|it| it.action.member()));
+    assert_eq!(drawn, [episode.member_index("db"); 20]);
+}

@@ -29,7 +29,7 @@ fn next_free((given, prefix): (Ipv4Addr, u8), from: Option<Ipv4Addr>, taken: &BT
 }
 
 impl World {
-    /// What a member's addresses would be after a move, unless it has none or one of its subnets is full.
+    /// What a member's addresses would be after a move, unless it has none or must keep them, or one of its subnets is full.
     pub(super) fn next_addresses(&self, member: u16) -> Option<BTreeMap<Ipv4Addr, Ipv4Addr>> {
         let episode = &self.plan.episode;
         let all = (0..episode.members.len() as u16).flat_map(|other| given(episode, other));
@@ -39,7 +39,14 @@ impl World {
             taken.insert(next);
             Some((address, next))
         });
-        moves.collect::<Option<BTreeMap<_, _>>>().filter(|moves| !moves.is_empty())
+        moves
+            .collect::<Option<BTreeMap<_, _>>>()
+            .filter(|moves| !moves.is_empty() && !episode.members[usize::from(member)].keeps_address())
+    }
+
+    /// A member's first address, if it has moved.
+    pub fn moved_to(&self, member: u16) -> Option<Ipv4Addr> {
+        self.moves.get(&given(&self.plan.episode, member).first()?.0).copied()
     }
 
     pub(super) fn moves(&self) -> Moves {

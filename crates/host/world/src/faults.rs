@@ -191,6 +191,9 @@ impl World {
             }
             Action::Reset(_) if !is_on => Effect::Moot(WAS_OFF),
             Action::Reset(_) if member.frozen => Effect::Moot("the member was frozen"),
+            Action::Readdress(_) if self.spec(slot).keeps_address() => {
+                Effect::Idle("a member of a Kubernetes cluster keeps its address")
+            }
             Action::Readdress(ref it) if self.next_addresses(it.member).is_none() => {
                 Effect::Idle("the member's network had no other address free")
             }

@@ -1,7 +1,7 @@
 //! `readdress`.
 
 use super::{Action, Kind, Target};
-use crate::{SweepAction, file::Keys};
+use crate::{Member, SweepAction, file::Keys};
 use serde::{Deserialize, Serialize};
 
 /// Gives a member other IPv4 addresses, which its names follow. One that is on loses power for that, and boots again.
@@ -10,6 +10,13 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Readdress {
     pub member: u16,
+}
+
+impl Member {
+    /// A Kubernetes cluster has its members' addresses in its certificates, routes and configuration.
+    pub fn keeps_address(&self) -> bool {
+        self.env.contains_key(lockstep_node_plan::PLAN_VARIABLE)
+    }
 }
 
 impl Kind for Readdress {

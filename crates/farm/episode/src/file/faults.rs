@@ -125,7 +125,7 @@ impl<'a> Names<'a> {
         }
         let tables = [
             table.wipe.as_ref().map(|name| self.each(name, |member| Action::Wipe(Wipe { member }))),
-            table.readdress.as_ref().map(|name| self.each(name, |member| Action::Readdress(Readdress { member }))),
+            table.readdress.as_ref().map(|name| self.readdress(name)),
             table.reset.as_ref().map(|name| self.each(name, |member| Action::Reset(Reset { member, port }))),
             table.lookup.as_ref().map(|it| it.read(self)),
             table.corrupt.as_ref().map(|it| it.read(self)),
@@ -159,6 +159,14 @@ impl<'a> Names<'a> {
     /// An action for each member that a name stands for.
     pub fn each(&self, name: &At<String>, action: impl Fn(u16) -> Action) -> Result<Vec<Action>, Problem> {
         Ok(self.many(std::slice::from_ref(name))?.into_iter().map(action).collect())
+    }
+
+    fn readdress(&self, name: &At<String>) -> Result<Vec<Action>, Problem> {
+        let actions = self.each(name, |member| Action::Readdress(Readdress { member }))?;
+        let mut named = actions.iter().filter_map(|action| self.members.get(usize::from(action.member()?)));
+        let Some(member) = named.find(|member| member.keeps_address()) else { return Ok(actions) };
+        let message = format!("`{}` is part of a Kubernetes cluster, so it keeps its address", member.name);
+        Err(Invalid::new("readdress", message, "use `restart` or `wipe`, or delete a pod")).within(name)
     }
 
     fn one(&self, name: &At<String>) -> Result<u16, Problem> {

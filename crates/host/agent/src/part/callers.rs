@@ -548,6 +548,7 @@ fn status(books: &Books) -> PartStatus {
         state: member.state(),
         exit_code: member.record.exit_code,
         offset_ns: position.offset_ns,
+        moved_to: books.world.moved_to(member.record.index),
     });
     PartStatus {
         paused: books.world.control.paused,

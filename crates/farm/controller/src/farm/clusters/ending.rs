@@ -338,7 +338,7 @@ fn final_status(cluster: &Cluster, id: ClusterId, record: &Record) -> api::Clust
         let offset_ns =
             known.filter(|_| !is_failed(record) && !record.forced).map_or(record.skipped_ns, |known| known.offset_ns);
         let exit_code = known.and_then(|known| known.exit_code);
-        PartMember { index, state: MemberState::Off, offset_ns, exit_code }
+        PartMember { index, state: MemberState::Off, offset_ns, exit_code, moved_to: None }
     };
     let members: Vec<_> = (0..cluster.episode.members.len() as u16).map(member).collect();
     let state = if is_failed(record) { ClusterState::Failed } else { ClusterState::Ended };

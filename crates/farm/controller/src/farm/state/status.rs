@@ -31,10 +31,11 @@ impl Cluster {
         };
         let members = episode.members.iter().zip(0..).map(|(member, index)| {
             let unknown = PartMember { offset_ns: reached.offset_ns, ..PartMember::default() };
-            let PartMember { state, offset_ns, exit_code, .. } =
+            let PartMember { state, offset_ns, exit_code, moved_to, .. } =
                 members.iter().find(|member| member.index == index).copied().unwrap_or(unknown);
             let host = self.parts[part_of(index.into(), self.parts.len())].host.clone();
-            let address = member.networks().first().map_or(member_address(index), |own| own.address).to_string();
+            let given = member.networks().first().map_or(member_address(index), |own| own.address);
+            let address = moved_to.unwrap_or(given).to_string();
             (member.name.clone(), MemberStatus { index, host, address, state, offset_ns, exit_code })
         });
         let (clock_ns, warps, limit_ns, source) = (reached.clock_ns, reached.warps, episode.limit_ns, self.source);
