@@ -750,6 +750,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [passing-shortage-makes-a-kind-too-large-for-good](passing-shortage-makes-a-kind-too-large-for-good.md) | A passing shortage made a kind need a whole host for good | mended |
 | [pasted-mute-with-an-or-mutes-every-failure](pasted-mute-with-an-or-mutes-every-failure.md) | A pasted mute with two bars in it muted every failure | mended |
 | [patched-calls-fail-a-self-check](patched-calls-fail-a-self-check.md) | A program that checked its own code saw patched calls (narrowed) | open |
+| [path-stall-passes-without-holding-a-copy](path-stall-passes-without-holding-a-copy.md) | A path's stall passed without holding anything | mended |
 | [paused-cluster-warps-when-a-forward-client-closes](paused-cluster-warps-when-a-forward-client-closes.md) | A paused cluster warped when a `forward` client closed | mended |
 | [paused-host-hangs-exec-logs-and-forward](paused-host-hangs-exec-logs-and-forward.md) | A paused host hung `exec`, `logs` and `forward` | mended |
 | [paused-leader-and-stalled-s3-lose-every-cluster](paused-leader-and-stalled-s3-lose-every-cluster.md) | A paused leader and a stalled S3 together lost every cluster | mended |
@@ -873,6 +874,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | mended |
 | [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |
 | [read-only-volume-differs-between-services](read-only-volume-differs-between-services.md) | A read-only volume differed between services | mended |
+| [readdress-of-a-node-fails-the-run](readdress-of-a-node-fails-the-run.md) | `readdress` of a Kubernetes node failed the run | mended |
 | [reading-mapped-holes-runs-out-of-memory](reading-mapped-holes-runs-out-of-memory.md) | Reading holes through a mapping gave a false kill for memory | mended |
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
 | [reason-blames-a-missing-setup-complete](reason-blames-a-missing-setup-complete.md) | A reason blamed a missing `setup_complete` that nothing needed | mended |
@@ -1101,6 +1103,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-collect-of-a-search-counts-no-lost-members](second-collect-of-a-search-counts-no-lost-members.md) | A second `collect` of a search counted no lost members | mended |
 | [second-crash-gives-no-notice](second-crash-gives-no-notice.md) | A second `crash` did nothing, and did not say so | mended |
 | [second-drained-host-of-a-failed-spread-cluster-exits-0](second-drained-host-of-a-failed-spread-cluster-exits-0.md) | The second drained host of a failed spread cluster exits with 0 | mended |
+| [second-name-server-counts-as-a-stale-answer](second-name-server-counts-as-a-stale-answer.md) | Two name servers that disagreed counted as a stale answer | mended |
 | [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | mended |
 | [second-restore-reuses-the-gap-and-drops-a-batch](second-restore-reuses-the-gap-and-drops-a-batch.md) | A second restore of one backup reused the first one's numbers | mended |
 | [second-start-has-an-old-peak-and-other-ids](second-start-has-an-old-peak-and-other-ids.md) | A service's second start had an old peak, and other ids after a hook | mended |
@@ -1174,6 +1177,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [slow-fork-reports-wrong-clock](slow-fork-reports-wrong-clock.md) | A slow fork replied with a clock ahead of its copy's | mended |
 | [slow-link-drops-packets-of-other-links](slow-link-drops-packets-of-other-links.md) | A latency fault on one link dropped packets of others | mended |
 | [slow-link-to-s3-never-stores-a-large-result](slow-link-to-s3-never-stores-a-large-result.md) | A slow link to S3 never stored a large result | mended |
+| [slow-lookups-lose-names-with-another-server](slow-lookups-lose-names-with-another-server.md) | Slow lookups took the members' names from a member with a name server of its own | mended |
 | [slow-object-store-collect-loops-for-ever](slow-object-store-collect-loops-for-ever.md) | With a slow object store, `collect` looped in silence | mended |
 | [slow-object-store-large-output-never-ends](slow-object-store-large-output-never-ends.md) | With a slow object store, a large output was sent again for ever | mended |
 | [slow-or-cut-short-crash-loop-passes](slow-or-cut-short-crash-loop-passes.md) | A crash loop that is slow or cut short passes | mended |

@@ -3,7 +3,7 @@
 
 use crate::{
     snapshots::{BRANCHES, check_like_a_plain_fork},
-    support::{Scratch, TWO_HOSTS, members::*, repository},
+    support::{Scratch, TWO_HOSTS, members::*, nodes::Nodes, repository},
 };
 use lockstep_episode::SweepAction;
 use std::collections::BTreeSet;
@@ -48,6 +48,85 @@ fn only_a_client_that_caches_an_address_fails_when_its_server_moves() {
 fn a_fault_of_a_path_acts_there_alone() {
     let scratch = Scratch::new();
     scratch.run(&format!("guest_faults = true\n{}verdict = true\n", script("db", "path_faults.py", &[])), &[]).exits(0);
+}
+
+#[test]
+fn a_paths_stall_holds_copies_that_the_kernel_makes() {
+    let program = "import os, time
+os.mkdir('/data'); source, target = os.open('/etc/hosts', os.O_RDONLY), os.open('/data/copy', os.O_CREAT | os.O_WRONLY)
+os.write((own := os.open('/own', os.O_CREAT | os.O_RDWR)), b'x'); os.write((pipe := os.pipe())[1], b'x')
+for copy in ('sendfile(target, source, 0, 1)', 'copy_file_range(own, target, 1, 0)', 'splice(pipe[0], target, 1)'):
+    time.sleep(5); began = time.monotonic(); print(eval(f'os.{copy}'), round(time.monotonic() - began))";
+    let [stall, end] = [", stall = true", ""].map(|keys| format!("disk = {{ member = 'a', path = '/data'{keys} }}"));
+    let planned = faults(&[(2, &stall), (10, &end), (12, &stall), (20, &end), (22, &stall), (30, &end)]);
+    let scratch = Scratch::new();
+    let copier = verdict_member("a", &["python3", "-c", program]);
+    scratch.run(&format!("{FREE}{copier}{}{planned}", judge(35)), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "a"), "1 5\n".repeat(3));
+}
+
+#[test]
+fn a_fault_that_begins_and_ends_beneath_another_paths_stall_is_no_pass() {
+    let planned = faults(&[
+        (2, "disk = { member = 'a', path = '/data', stall = true }"),
+        (2, "disk = { member = 'a', path = '/data/log', fail = 1.0 }"),
+        (5, "disk = { member = 'a', path = '/data/log' }"),
+        (6, "disk = { member = 'a', path = '/data' }"),
+    ]);
+    let (scratch, writer) =
+        (Scratch::new(), verdict_member("a", &["sh", "-ec", "mkdir /data; sleep 3; echo > /data/log"]));
+    scratch.run(&format!("{FREE}{writer}{planned}"), &[]);
+    let report = scratch.report("episode");
+    assert!(report["outcome"] == "incomplete" && report["reason"].as_str().unwrap().contains("`fail`"), "{report:#}");
+}
+
+#[test]
+fn slow_lookups_take_no_name_from_a_member_that_asks_another_server() {
+    let asker =
+        verdict_member("a", &["sh", "-ec", "echo nameserver 10.9.9.9 > /etc/resolv.conf; sleep 3; getent hosts a b"]);
+    let (scratch, planned) = (Scratch::new(), faults(&[(2, "lookup = { member = 'a', delay = '100ms' }")]));
+    scratch.run(&format!("{FREE}{asker}{}{planned}", shell("b", "sleep 9")), &[]);
+    assert_eq!(scratch.report("episode")["outcome"], "incomplete");
+}
+
+#[test]
+fn two_name_servers_that_disagree_make_no_answer_stale() {
+    let program = "import socket, time
+own, servers = socket.socket(type=socket.SOCK_DGRAM), [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2)]
+own.bind(('127.0.0.1', 5000)); [server.bind((f'127.0.0.{8 + nth}', 53)) for nth, server in enumerate(servers)]
+for nth in [0, 1] * 3:
+    header, record = [0, 1, 129, 128, 0, 1, 0, 1, 0, 0, 0, 0], [192, 12, 0, 1, 0, 1, 0, 0, 0, 5, 0, 4, 10, 0, 0, nth]
+    servers[nth].sendto(bytes(header + [1, 97, 0, 0, 1, 0, 1] + record), own.getsockname())
+    print(own.recv(99)[-1], end=''); time.sleep(2)";
+    let (scratch, asker) = (Scratch::new(), verdict_member("a", &["python3", "-c", program]));
+    scratch.run(&format!("{FREE}{asker}{}", faults(&[(3, "lookup = { member = 'a', stale = true }")])), &[]);
+    assert_eq!(scratch.stdout("episode", "a"), "010101");
+    assert_eq!(scratch.report("episode")["outcome"], "incomplete");
+}
+
+#[test]
+fn faults_and_a_new_address_outlast_a_change_of_leader() {
+    let nodes = Nodes::new(2);
+    let mut controllers = [0, 1].map(|index| nodes.controller(index, &["--objects", "objects"]));
+    let _agent = nodes.agent("a", 2);
+    nodes.write("e.toml", format!("{FREE}{}{}", shell("a", "sleep 1d"), shell("b", "mkdir /data; sleep 1d")));
+    let (id, leader) = (nodes.lockstep(&["start", "e.toml", "--until", "2s"]).ok(), nodes.leader(&[0, 1]));
+    let ask = |id: &str, faults: &[&str]| faults.iter().for_each(|it| _ = nodes.lockstep(&["fault", id, it]).ok());
+    ask(&id, &["readdress a", "lookup b error=servfail", "disk b path=/data read_only", "partition a b refuse"]);
+    controllers[leader].signal(rustix::process::Signal::KILL);
+    controllers[leader].0.wait().unwrap();
+    nodes.leader(&[1 - leader]);
+    nodes.await_host("a", "state", "up");
+
+    let copy = nodes.lockstep(&["fork", &id, "--paused"]).ok();
+    let look = "getent hosts a || echo unknown; touch /data/x 2>&1; busybox nc 10.0.255.253 9 2>&1; true";
+    for id in [&id, &copy] {
+        assert_eq!(nodes.status(id)["members"]["a"]["address"], "10.0.255.253");
+        let seen = nodes.lockstep(&["exec", id, "b", "--", "sh", "-c", look]).ok();
+        assert!(["unknown", "Read-only", "refused"].iter().all(|it| seen.contains(it)), "{seen}");
+        ask(id, &["lookup b", "disk b path=/data", "heal"]);
+        nodes.lockstep(&["exec", id, "b", "--", "sh", "-ec", "touch /data/x; busybox ping -c1 a"]).ok();
+    }
 }
 
 #[test]

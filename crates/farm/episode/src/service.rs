@@ -214,7 +214,7 @@ impl SweepAction {
     pub(crate) fn class(self) -> FaultClass {
         match self {
             _ if self.members_needed() > 1 => FaultClass::Network,
-            Self::SlowLookup | Self::FailLookup | Self::StaleLookup | Self::Reset => FaultClass::Network,
+            Self::SlowLookup | Self::FailLookup | Self::Reset => FaultClass::Network,
             Self::Freeze
             | Self::Throttle
             | Self::Disk
@@ -268,6 +268,7 @@ impl Member {
     pub(crate) fn is_spared(&self, kind: SweepAction) -> bool {
         match kind {
             SweepAction::Run => self.actions.is_empty(),
+            SweepAction::Readdress if self.keeps_address() => true,
             _ => self.service.as_ref().is_some_and(|service| service.spared.contains(&kind.class())),
         }
     }

@@ -133,8 +133,6 @@ pub enum SweepAction {
     SlowLookup,
     /// Fail a member's name lookups.
     FailLookup,
-    /// Keep the answers to a member's name lookups as they are.
-    StaleLookup,
     /// Boot a member at once at another address.
     Readdress,
     /// Reset a member's open connections.
@@ -191,7 +189,7 @@ impl Draw<'_> {
             Link | Jitter | Duplicate | Bandwidth | Mtu | BlackHole => fault::link::draw(draw),
             Disk | Full | Fail | Read | Write | FailReads | Stall | ReadOnly => fault::disk::draw(draw),
             Wipe => Action::Wipe(self::Wipe { member }),
-            SlowLookup | FailLookup | StaleLookup => fault::lookup::draw(draw),
+            SlowLookup | FailLookup => fault::lookup::draw(draw),
             Readdress => Action::Readdress(fault::Readdress { member }),
             Reset => Action::Reset(fault::Reset { member, port: None }),
             Corrupt | Cut => fault::corrupt::draw(draw),

@@ -34,8 +34,8 @@ pub struct Lookups {
     pub stale: Option<Changes>,
     /// For its owner to take.
     pub done: Mishap,
-    /// Other servers' latest answers, by their questions.
-    latest: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Other servers' latest answers, by server and question.
+    latest: BTreeMap<(SocketAddr, Vec<u8>), Vec<u8>>,
 }
 
 /// Answers by when they arrive and by their order, each with the port that asked.
@@ -70,8 +70,9 @@ fn say_the_same(one: &[u8], other: &[u8], question_end: usize) -> bool {
 
 impl Lookups {
     /// Remembers another server's answer, or puts the one that is remembered in its place.
-    fn recall(&mut self, answer: &mut Vec<u8>, end: usize) {
-        match self.latest.get(&answer[HEADER_BYTES..end]).filter(|_| self.stale.is_some()) {
+    fn recall(&mut self, server: SocketAddr, answer: &mut Vec<u8>, end: usize) {
+        let asked = (server, answer[HEADER_BYTES..end].to_vec());
+        match self.latest.get(&asked).filter(|_| self.stale.is_some()) {
             Some(old) if say_the_same(old, answer, end) => {}
             Some(old) => {
                 // All but the query's id.
@@ -82,7 +83,7 @@ impl Lookups {
                 if self.latest.len() >= MAX_ANSWERS {
                     self.latest.pop_first();
                 }
-                self.latest.insert(answer[HEADER_BYTES..end].into(), answer.clone());
+                self.latest.insert(asked, answer.clone());
             }
             None => {}
         }
@@ -92,7 +93,7 @@ impl Lookups {
     fn spoil(&mut self, Datagram { from, data: answer, .. }: &mut Datagram) -> Option<u64> {
         let Some(end) = question_end(answer) else { return Some(0) };
         if !is_built_in(*from) {
-            self.recall(answer, end);
+            self.recall(*from, answer, end);
         }
         if self.drops {
             self.done |= Mishap::FAILED;

@@ -38,7 +38,7 @@ pub struct Disk {
     /// The disk takes no request, and writes nothing back.
     #[serde(default)]
     pub stall: bool,
-    /// Every change gets `EROFS`.
+    /// Flushes and changes get `EROFS`, but for writes to the cache.
     #[serde(default)]
     pub read_only: bool,
     /// The conditions are only of this file or folder, and hold beside those of the whole disk.
@@ -70,7 +70,7 @@ pub struct DiskTable {
     /// Whatever needs the disk waits, until another `disk` fault ends this one.
     #[serde(default)]
     stall: bool,
-    /// Every change gets EROFS, as when ext4 has met an error.
+    /// Flushes and changes get EROFS, as when ext4 is remounted read-only after an error.
     #[serde(default)]
     read_only: bool,
     /// The conditions are only of this file or folder, until another `disk` fault names it. Default: the whole disk.

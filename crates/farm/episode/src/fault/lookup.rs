@@ -68,7 +68,6 @@ pub fn draw(mut draw: Draw) -> Action {
     let healthy = Lookup::healthy(draw.member);
     Action::Lookup(match draw.kind {
         SweepAction::SlowLookup => Lookup { delay_ns: time_within(draw.random, DRAWN_DELAY_NS), ..healthy },
-        SweepAction::StaleLookup => Lookup { stale: true, ..healthy },
         _ => Lookup { error: Some(*draw.one_of(&[Nxdomain, Servfail, Timeout])), ..healthy },
     })
 }
@@ -132,8 +131,8 @@ impl Kind for Lookup {
 
     fn drawn_as(&self) -> Option<SweepAction> {
         Some(match self.flaws() {
-            [_, true, _] => SweepAction::FailLookup,
-            [.., true] => SweepAction::StaleLookup,
+            // No sweep draws stale answers, which act only while a name changes. They count among the wrong ones.
+            [_, true, _] | [.., true] => SweepAction::FailLookup,
             _ => SweepAction::SlowLookup,
         })
     }

@@ -44,7 +44,7 @@ const ETC_DEFAULTS: &[(&str, &str)] = &[
 ];
 /// For a base without PAM's settings, so that root can use `su` and `runuser`.
 const PAM_RULES: &str = "auth required pam_rootok.so\naccount required pam_permit.so\nsession required pam_permit.so\n";
-const MAX_HOSTS_BYTES: u64 = 16 << 20;
+const MAX_SETTING_BYTES: u64 = 16 << 20;
 const NAME_SERVICES: &str =
     "passwd: files\ngroup: files\nshadow: files\nhosts: files dns\nservices: files\nprotocols: files\n";
 
@@ -141,17 +141,32 @@ fn rewrite(inode: &Rc<Inode>, bytes: &[u8]) -> Result<()> {
     if old[..len] == *bytes { Ok(()) } else { file.replace(inode, bytes) }
 }
 
+/// A small file in `/etc`, with what it holds. No fault of the disk is met.
+fn read_setting(name: &[u8]) -> Option<(Rc<Inode>, Vec<u8>)> {
+    let inode = root().child(b"etc").ok()??.child(name).ok()??.inode().clone();
+    let file = inode.regular().filter(|file| file.size() <= MAX_SETTING_BYTES)?;
+    let mut bytes = vec![0; file.size() as usize];
+    file.read(0, &mut Writer::kernel(&mut bytes)).ok()?;
+    Some((inode, bytes))
+}
+
+/// Whether the first server in `/etc/resolv.conf` is the built-in one, which is known to have the members' names.
+pub fn asks_built_in_server() -> bool {
+    read_setting(b"resolv.conf").is_some_and(|(_, bytes)| {
+        let first =
+            String::from_utf8_lossy(&bytes).lines().find_map(|it| it.strip_prefix("nameserver")?.trim().parse().ok());
+        first == Some(core::net::IpAddr::from(NAME_SERVER))
+    })
+}
+
 /// Replaces the lines of `/etc/hosts` for which `edit` gives another. No fault of the disk is met.
 pub fn edit_hosts(edit: impl Fn(&str) -> Option<String>) -> Option<()> {
-    let inode = root().child(b"etc").ok()??.child(b"hosts").ok()??.inode().clone();
-    let file = inode.regular().filter(|file| file.size() <= MAX_HOSTS_BYTES)?;
-    let mut old = vec![0; file.size() as usize];
-    file.read(0, &mut Writer::kernel(&mut old)).ok()?;
+    let (inode, old) = read_setting(b"hosts")?;
     let edited =
         |line: &[u8]| str::from_utf8(line).ok().and_then(&edit).map_or_else(|| line.into(), String::into_bytes);
     let new = Vec::from_iter(old.split(|byte| *byte == b'\n').map(edited)).join(&b'\n');
     if new != old {
-        file.replace(&inode, &new).ok()?;
+        inode.regular()?.replace(&inode, &new).ok()?;
         // Go's resolver reads it again only if this has changed.
         inode.edit(|attributes| attributes.modified_ns = now_ns());
     }

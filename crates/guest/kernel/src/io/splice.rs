@@ -39,6 +39,11 @@ impl Side {
         self.offset.map_or_else(|| self.open.file.seek(0, SEEK_CUR), Ok)
     }
 
+    fn write(&self, done: usize, bytes: &[u8]) -> Result {
+        vfs::await_stalled_path(&self.open)?;
+        self.open.write(self.offset.map(|offset| offset + done as u64), &mut Reader::kernel(bytes))
+    }
+
     fn advance(&self, len: usize) -> Result<()> {
         self.offset.map_or(Ok(()), |offset| self.offset_at.write(&((offset + len as u64) as i64)))
     }
@@ -60,7 +65,7 @@ fn copy(from: &Side, to: &Side, len: usize) -> Result {
         let step =
             fetched.and_then(|()| from.open.read(offset, &mut Writer::kernel(room))).and_then(|read| match read {
                 0 => Ok(0),
-                _ => to.open.write(to.offset.map(|offset| offset + done as u64), &mut Reader::kernel(&room[..read])),
+                _ => to.write(done, &room[..read]),
             });
         let moved = if done == 0 { step? } else { step.unwrap_or(0) };
         done += moved;
@@ -149,7 +154,7 @@ fn drain(pipe: &pipe::Pipe, to: &Side, len: usize, deadline_ns: u64) -> Result {
     // A file that is nearly full would refuse most of a large pipe, whose copy would then be work for nothing.
     let is_cramped = to.open.has_flag(O_NONBLOCK) && !to.open.file.poll().contains(sched::Events::OUT);
     let len = if is_cramped { len.min(BUFFER_BYTES) } else { len };
-    let written = pipe.drain(len, deadline_ns, |bytes| to.open.write(to.offset, &mut Reader::kernel(bytes)))?;
+    let written = pipe.drain(len, deadline_ns, |bytes| to.write(0, bytes))?;
     to.advance(written).map(|()| written)
 }
 

@@ -94,7 +94,8 @@ pub(super) fn tell_of_mishaps() {
 }
 
 /// Has the lines that the boot wrote show where members are now. While lookups are faulty, those of other members are
-/// comments, so that programs have to ask. All other lines stay as they are.
+/// comments, so that programs have to ask, unless they would ask a server that may not know them.
+/// All other lines stay as they are.
 pub fn update_hosts() {
     let needs_edits = STATE.is_faulty.get() || !STATE.now.borrow().moves.is_empty();
     if !machine::is_on() || !(needs_edits || STATE.has_edited_hosts.get()) {
@@ -108,12 +109,13 @@ pub fn update_hosts() {
         Some(_) => Vec::new(),
         None => Vec::from_iter(boot.members.iter().position(|it| it == name).map(|index| member_v4(index as u16))),
     };
+    let hides = STATE.is_faulty.get() && crate::fs::asks_built_in_server();
     crate::fs::edit_hosts(|line| {
         let (address, name) = line.strip_prefix(HIDDEN).unwrap_or(line).split_once('\t')?;
         let address: Ipv4Addr = address.parse().ok()?;
         let first =
             firsts(name).into_iter().find(|it| *it == address || STATE.written.borrow().contains(&(*it, address)))?;
-        let mark = if STATE.is_faulty.get() && name != boot.hostname() { HIDDEN } else { "" };
+        let mark = if hides && name != boot.hostname() { HIDDEN } else { "" };
         Some(format!("{mark}{}\t{name}", now.present(first)))
     });
 }

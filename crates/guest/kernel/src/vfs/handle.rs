@@ -84,6 +84,12 @@ pub fn await_faulty_disk(open: &OpenFile, offset: Option<u64>, len: usize) -> Re
     if machine::are_reads_sound() || !handle.inode().volume.is_disk() { Ok(()) } else { file.fetch(&range) }
 }
 
+/// The same before it writes to one.
+pub fn await_stalled_path(open: &OpenFile) -> Result<()> {
+    let handle = open.downcast::<Handle>().filter(|handle| handle.inode().regular().is_some());
+    handle.map_or(Ok(()), |handle| path_faults::await_stalls(handle.path.as_last_seen(), DiskRequest::Change).map(drop))
+}
+
 impl Handle {
     pub fn new(path: Path) -> Rc<Self> {
         path.dentry.count_open(1);
@@ -190,6 +196,9 @@ impl Handle {
         }
         let start = || if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let end = || start().saturating_add(from.remaining() as u64).min(most_size());
+        if open.has_flag(O_DIRECT) {
+            path_faults::before_direct_write(self.path.as_last_seen(), file, || start()..end())?;
+        }
         path_faults::require_room(self.path.as_last_seen(), file, || start()..end())?;
         let fitting = file.make_room(|| start()..end());
         let (path, start) = (self.path.current()?, start());

@@ -38,13 +38,17 @@ fn are_absent() -> bool {
 
 /// The faults that a program's request for a file meets, of which the agent is told.
 /// Their paths are looked up each time, since they may come to be later.
-#[cold]
 fn meet(file: &Path, request: DiskRequest) -> Vec<DiskFault> {
+    meet_those(file, request, |_| true)
+}
+
+#[cold]
+fn meet_those(file: &Path, request: DiskRequest, acts: fn(&DiskFault) -> bool) -> Vec<DiskFault> {
     let volume = &file.inode().volume;
     if process::try_current().is_none() || !(volume.is_disk() || volume.is_shared()) {
         return Vec::new();
     }
-    let mut paths = Vec::from_iter(FAULTS.borrow().keys().cloned());
+    let mut paths = Vec::from_iter(FAULTS.borrow().iter().filter(|(_, (fault, _))| acts(fault)).map(|it| it.0.clone()));
     // The first also holds for a bind mount of it in any namespace, and the second for what is mounted below it.
     let holds = |top: Path| file.dentry.is_within(&top.dentry) || file.is_within(&top);
     paths.retain(|path| find_as_kernel(path.as_bytes()).is_ok_and(holds));
@@ -64,6 +68,9 @@ fn meet(file: &Path, request: DiskRequest) -> Vec<DiskFault> {
 fn serve(file: &Path, request: DiskRequest) -> Result<bool> {
     let mut since_ns = clock::now();
     loop {
+        if await_stalls(file, request)? {
+            since_ns = clock::now();
+        }
         let faults = meet(file, request);
         let terms = |fault: &DiskFault| match request {
             DiskRequest::Read => (fault.read_ns, fault.failing_reads),
@@ -72,10 +79,7 @@ fn serve(file: &Path, request: DiskRequest) -> Result<bool> {
             _ => (0, fault.failing_writes),
         };
         let until_ns = faults.iter().map(|fault| terms(fault).0).fold(since_ns, u64::saturating_add);
-        if faults.iter().any(|fault| fault.is_stalled) {
-            machine::await_path(NEVER)?;
-            since_ns = clock::now();
-        } else if clock::now() < until_ns {
+        if clock::now() < until_ns {
             machine::await_path(until_ns)?;
         } else {
             return Ok(faults.iter().any(|fault| entropy::happens(terms(fault).1)));
@@ -87,10 +91,22 @@ fn require_served(file: &Path, request: DiskRequest) -> Result<()> {
     if serve(file, request)? { Err(Errno::EIO) } else { Ok(()) }
 }
 
-/// Comes before any change of a file or a folder.
+/// Comes before any change of a file or a folder that needs the journal. As on ext4, a write to the cache does not.
 #[inline]
 pub fn require_writable(file: &Path) -> Result<()> {
-    if (IS_DISK_READ_ONLY.get() || !are_absent()) && is_read_only(file) { Err(Errno::EROFS) } else { Ok(()) }
+    if may_be_read_only() && is_read_only(file) { Err(Errno::EROFS) } else { Ok(()) }
+}
+
+/// Such a write needs the journal unless it only overwrites.
+#[inline]
+pub fn before_direct_write(path: &Path, file: &Regular, range: impl FnOnce() -> Range<u64>) -> Result<()> {
+    let grows = |range: Range<u64>| range.end > file.size() || needs_room(path, file, &range);
+    if may_be_read_only() && grows(range()) { require_writable(path) } else { Ok(()) }
+}
+
+#[inline]
+fn may_be_read_only() -> bool {
+    IS_DISK_READ_ONLY.get() || !are_absent()
 }
 
 #[cold]
@@ -114,24 +130,35 @@ pub fn is_full(file: &Path) -> bool {
 /// Comes before a range of a file is written or allocated.
 #[inline]
 pub fn require_room(path: &Path, file: &Regular, range: impl FnOnce() -> Range<u64>) -> Result<()> {
-    let grows = |range: Range<u64>| {
-        if path.inode().volume.is_shared() { range.end > file.size() } else { file.lacks_blocks(&range) }
-    };
-    if !are_absent() && grows(range()) && is_full(path) { Err(Errno::ENOSPC) } else { Ok(()) }
+    if !are_absent() && needs_room(path, file, &range()) && is_full(path) { Err(Errno::ENOSPC) } else { Ok(()) }
 }
 
-/// Comes before a write. One that may not wait is not held by a stall.
+fn needs_room(path: &Path, file: &Regular, range: &Range<u64>) -> bool {
+    if path.inode().volume.is_shared() { range.end > file.size() } else { file.lacks_blocks(range) }
+}
+
+/// Comes before a write. One that may not wait meets no path that is stalled, since it would not be held.
 #[inline]
 pub fn before_write(file: &Path, may_wait: bool) -> Result<()> {
-    require_writable(file)?;
     match (are_absent(), may_wait) {
         (true, _) => Ok(()),
         (false, true) => require_served(file, DiskRequest::Change),
         (false, false) => {
-            let fails = meet(file, DiskRequest::Change).iter().any(|fault| entropy::happens(fault.failing_writes));
-            if fails { Err(Errno::EIO) } else { Ok(()) }
+            let faults = meet_those(file, DiskRequest::Change, |fault| !fault.is_stalled);
+            if faults.iter().any(|fault| entropy::happens(fault.failing_writes)) { Err(Errno::EIO) } else { Ok(()) }
         }
     }
+}
+
+/// Says whether there was any. A request that is held meets no other path's fault, which may end before it goes on.
+#[inline]
+pub fn await_stalls(file: &Path, request: DiskRequest) -> Result<bool> {
+    let mut was_held = false;
+    while !are_absent() && !meet_those(file, request, |fault| fault.is_stalled).is_empty() {
+        machine::await_path(NEVER)?;
+        was_held = true;
+    }
+    Ok(was_held)
 }
 
 /// Comes after a write that waits for the disk, and that no flush follows.

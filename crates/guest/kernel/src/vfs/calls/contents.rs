@@ -131,7 +131,6 @@ pub fn sync_mapped(open: &OpenFile, range: Range<u64>) -> Result<()> {
 pub fn admit_stores(open: &Rc<OpenFile>, page: u64) -> Result<Range<u64>> {
     // No such mapping is of a shared volume.
     let inode = location_of(open).as_last_seen().inode().clone();
-    path_faults::require_writable(location_of(open).as_last_seen())?;
     let pages = inode.regular().ok_or(Errno::EFAULT)?.admit_stores(&inode, page)?;
     inode.touch();
     Ok(pages)
