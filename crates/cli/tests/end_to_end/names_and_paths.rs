@@ -247,7 +247,5 @@ fn all_kinds_of_fault_together_act_and_end_and_replay() {
         let replay = scratch.lockstep(&["replay", &format!("out/{name}"), "--json"]).stdout;
         assert_eq!(serde_json::from_str::<serde_json::Value>(&replay).unwrap()["digest"], report["digest"], "{name}");
     }
-    // A name is stale only if its member moves just then, which `hindrances.py` sees to.
-    acted.insert("stale_lookup".to_owned());
     assert_eq!(acted, BTreeSet::from_iter(actions));
 }
