@@ -74,8 +74,9 @@ disk(', read = "1s", fail_reads = 1.0')
 check(read)
 check(read_directly, errno.EIO, seconds=1)
 disk(", read_only = true")
-for change in (append, overwrite, make_folder, flush):
+for change in (overwrite, make_folder, flush):
     check(change, errno.EROFS)
+check(append)
 check(read)
 disk(", stall = true")
 disk(', flush = "1s"', "/other")

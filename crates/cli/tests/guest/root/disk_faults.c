@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 static char page[4096] __attribute__((aligned(4096)));
 static int faults, plain, direct, null;
@@ -132,15 +133,27 @@ static void a_cut_shows_through_descriptors_and_mappings(void) {
     printf("%d %d %d\n", views[0][6384], views[0][7000], views[1][13000]);
 }
 
-// Nothing brings Linux's back from this, so it comes last. It has only the calls that need the journal, since Linux 6.1
-// still takes the others into its cache, and a guest refuses them.
+// Nothing brings Linux's back from this, so it comes last. After an error Debian's 6.1 aborts the journal and logs that
+// it remounts, but leaves the file system's flag as it is. Only the magic key remounts one that has files open for writing.
 static void a_read_only_disk_refuses_changes(void) {
     if (faults < 0) OK(syscall(SYS_mount, NULL, "/work", NULL, MS_REMOUNT | MS_NOATIME, "errors=remount-ro"));
-    OK(write_plainly());
-    if (faults >= 0) set_disk(", read_only = true", NULL, NULL);
-    else OK(write(open("/sys/fs/ext4/dm-0/trigger_fs_error", O_WRONLY), "x", 1));
+    int clean = OK(open("clean", O_CREAT | O_RDWR, 0644)), synced = OK(open("log", O_WRONLY | O_DSYNC));
+    int in_blocks = OK(open("log", O_WRONLY | O_DIRECT)), folder = OK(open(".", O_RDONLY));
+    volatile char *view = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, plain, 0);
+    sync(), OK(write_plainly());
+    if (faults >= 0) {
+        set_disk(", read_only = true", NULL, NULL);
+    } else {
+        OK(write(open("/sys/fs/ext4/dm-0/trigger_fs_error", O_WRONLY), "x", 1));
+        OK(write(open("/proc/sysrq-trigger", O_WRONLY), "u", 1));
+        for (struct statvfs now; OK(statvfs(".", &now)), !(now.f_flag & ST_RDONLY);) usleep(1000);
+    }
 #define SHOW(call) printf("%s: %s\n", #call, (call) < 0 ? strerror(errno) : "done")
-    SHOW(read_plainly()), SHOW(fsync(plain));
+    SHOW(read_plainly()), SHOW(fsync(plain)), SHOW(fsync(clean)), SHOW(fsync(folder));
+    SHOW(pwrite(in_blocks, page, 4096, 0)), SHOW(pwrite(in_blocks, page, 4096, 1 << 20)), SHOW(write(synced, page, 1));
+    SHOW(write_plainly()), SHOW(pwrite(plain, page, 4096, 8192));
+    printf("a store: %d\n", wait_status(CHILD(view[0] = 1)));
+    SHOW(open("table", O_WRONLY)), SHOW(chmod("table", 0600)), SHOW(fchmod(plain, 0600)), SHOW(access("table", W_OK));
     SHOW(open("table", O_RDONLY)), SHOW(open("new", O_CREAT | O_RDONLY, 0644));
     SHOW(mkdir("folder", 0755)), SHOW(unlink("table")), SHOW(rename("table", "other"));
     SHOW(ftruncate(plain, 1)), SHOW(fallocate(plain, 0, 0, 1 << 20)), SHOW(mkdir("/dev/shm/folder", 0755));
