@@ -23,6 +23,7 @@ So the kernel turns just the lines that it wrote into comments while a fault las
 
 A stale answer has two sources. The built-in server answers from how things stood when the fault began, since a plain member has never asked before. For any other server the kernel remembers the last answer to each question.
 The evidence is strict: an answer must have differed from the true one, ignoring order and time to live. The price is that a drawn `stale_lookup` seldom acts. Among 40 kinds of fault, in 12 branches of 16 faults, none did.
+So sweeps do not draw it. To make it act, a drawn fault would have had to move a second member too, and the file can hold the stale fault while the sweep draws `readdress`.
 
 ## Another address
 
@@ -47,7 +48,29 @@ Each path is a target of its own, so that two volumes of one node can have diffe
 ## What went wrong
 
 `read_only` was meant to be ext4 after an error. Debian's Linux 6.1 under QEMU agreed on 10 of 15 calls, whether the journal was aborted by a remount or by `trigger_fs_error`.
-It lets a buffered write, a direct overwrite, an `open` for writing, `chmod` and `access` succeed, since they need no journal at once. A fault named `read_only` that takes writes would surprise, so guests refuse those five and the flush of a clean file, and the manual says so.
+It lets a buffered write, a direct overwrite, an `open` for writing, `chmod` and `access` succeed, since they need no journal at once. A fault named `read_only` that takes writes would surprise, so at first guests refused those five and the flush of a clean file, and the comparison left them out. [The second reading](second-readings-of-names-and-paths.md) put them back.
 
 A `reset` first gave "no answer from its member's kernel". The agent gives a kernel a turn within a stop only for the faults on its own list, apart from the world's list of those that need an answer.
 The ledger caught that as it should: the run was `incomplete`, and no pass.
+
+## What a tester found
+
+The tester wrote none of this, and looked for a fault that does nothing and still passes.
+
+| tried | result |
+|---|---|
+| A path's `stall` whose only writers are `cp` and `sendfile` | **It passed and held nothing.** [Fixed](bugs/path-stall-passes-without-holding-a-copy.md), with a fault that lies wholly beneath another path's stall. |
+| `stale` with two servers that disagree | Their difference counted as evidence. [Fixed](bugs/second-name-server-counts-as-a-stale-answer.md). |
+| `delay` for a member with its own `resolv.conf` | It lost the members' names. [Fixed](bugs/slow-lookups-lose-names-with-another-server.md). |
+| `readdress` of a kubeadm node | The run failed in Lockstep's own program. [It is now refused](bugs/readdress-of-a-node-fails-the-run.md). |
+| A lookup over TCP during a fault | The manual said that it resolves. It does not, since the built-in server takes only UDP, and the manual now says so. |
+| `status` after `readdress` | It showed the old address. It now shows the new one until the cluster ends, since the record has no addresses. |
+| Refusals and an `mtu` in 12 runs: six mixes of `cores = 2`, latencies of 2 to 40 ms and zones, on one host and on two | Each of a client's 60 refusals took one round trip, within 0.05 ms. The segments shrank, and every run replayed. |
+| `lookup` and `readdress` across power losses, a full disk, a freeze, a wipe and a late start | `/etc/hosts` was right after each, and the IPv6 address still answered. |
+| A restart policy with `signal`, `crash`, `reboot` and `readdress` | It acted as the manual says. |
+| An `mtu` of 9,000, an `icmp` or refusing partition with no traffic, `readdress` of a member that stays off, `reset` of a frozen one, `full` of an unused path | Each was `incomplete`. |
+| A leader that is killed with four of these faults in force | They held, also in a fork, and ended when asked. |
+
+Two things stay. A copy of `/etc/hosts` that a program takes during a `lookup` fault keeps its comments.
+And a request that a stall holds counts for the other keys of the same disk or path, so `stall` with `fail` can pass though no write fails. The whole disk has always counted so.
+Linux has not judged `reset` or `refuse` as faults, and no run had 2,000 members.
