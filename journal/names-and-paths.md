@@ -72,5 +72,5 @@ The tester wrote none of this, and looked for a fault that does nothing and stil
 | A leader that is killed with four of these faults in force | They held, also in a fork, and ended when asked. |
 
 Two things stay. A copy of `/etc/hosts` that a program takes during a `lookup` fault keeps its comments.
-And a request that a stall holds counts for the other keys of the same disk or path, so `stall` with `fail` can pass though no write fails. The whole disk has always counted so.
+And a request that a stall holds counts for the other keys of the same disk or path, so `stall` with `fail` can pass though no write fails. That is a known issue, and by its code the whole disk counts so too.
 Linux has not judged `reset` or `refuse` as faults, and no run had 2,000 members.
