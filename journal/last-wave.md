@@ -1,6 +1,6 @@
 # Where fifty kubeadm files spend their time
 
-**Partly replaced:** the longest now [start first, and are not paused](longest-first.md).
+**Partly replaced:** the longest now [start first, and are not paused](longest-first.md), and a farm of several hosts [has a last wave too](whole-farm.md).
 
 **Problem.** Fifty files with one prefix took about 420 s on 8 cores. A boot of 100 s and fifty branches of 20 s should take about 230.
 
