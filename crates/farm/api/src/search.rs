@@ -35,7 +35,8 @@ pub struct RetrySettings {
     /// Which of that run's failures is meant. Without it a retry is about all that are not muted, and a shrink about the first.
     #[serde(default)]
     pub failure: Option<FailureKind>,
-    /// How many runs each of the two episodes gets. Without it from 7 to 300, until the evidence is enough.
+    /// How many runs each of the two episodes gets. Without it 30, and up to 300 while the first fails too seldom to tell,
+    /// less those that cannot change the conclusion.
     #[schema(minimum = 1, maximum = 1000)]
     pub runs: Option<u32>,
     /// The failed run's whole plan, as in its folder's `plan.json`. Without it a retry never concludes `fixed`.

@@ -76,7 +76,7 @@ pub struct Retry {
     folder: PathBuf,
     /// An episode file with the same members, and the programs that are to be mended
     file: PathBuf,
-    /// How many runs the old programs get, and how many the new [default: 7 to 300, until the evidence is enough]
+    /// How many runs the old programs get, and how many the new [default: 30, or up to 300 until it can tell, less those that cannot change the answer]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     runs: Option<u32>,
     /// The most real time to take

@@ -31,7 +31,7 @@ impl Retry {
         // Another failure may have come in its place, unless the two have been seen together.
         let beside = self.otherwise.iter().filter(|others| others.is_subset(&self.companions)).count() as u32;
         // That seed was picked for failing. If it counted, one that goes on and on would need only four failures by luck.
-        let has_gone_on = self.trials_begun / 2 > self.runs[0];
+        let has_gone_on = self.has_gone_on();
         let failed = before.failed - u32::from(has_gone_on && self.own_seed_failed);
         let chance_with = |more: u32| {
             // The old programs' runs then count too, or their rate would seem higher than it is.

@@ -88,6 +88,9 @@ pub struct Retry {
     may_stop_early: bool,
     /// Even numbers are the old programs'. Each pair has one seed.
     trials_begun: u32,
+    /// Those of them that were not needed at their turn, and so have not begun after all.
+    #[serde(default)]
+    put_off: BTreeSet<u32>,
     /// The old programs have failed again with the failure's own seed.
     #[serde(default)]
     own_seed_failed: bool,
@@ -232,6 +235,7 @@ impl Retry {
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
             may_stop_early: settings.runs.is_none(),
             trials_begun: 0,
+            put_off: BTreeSet::new(),
             own_seed_failed: false,
             trials_shifted: 0,
             runs_ended: 0,
@@ -243,7 +247,7 @@ impl Retry {
 
     /// The first few trials aim before any shift runs, since that shows soonest that a change is no fix.
     pub fn next(&mut self) -> Option<(Ticket, Job, Plan)> {
-        let is_early = self.trials_begun < 2 * enough::LEAST_PAIRS;
+        let is_early = self.trials_begun < 2 * enough::ENOUGH_FAILURES;
         let aiming = self.ready.pop_front().or_else(|| is_early.then(|| self.begin())?);
         if aiming.is_none()
             && let Some(shift) = self.next_shift()
@@ -277,8 +281,10 @@ impl Retry {
     }
 
     fn begin(&mut self) -> Option<u32> {
-        let number = self.wants_trial().then_some(self.trials_begun)?;
-        self.trials_begun += 1;
+        let number = self.next_trial()?;
+        self.put_off.remove(&number);
+        self.put_off.extend(self.trials_begun..number);
+        self.trials_begun = self.trials_begun.max(number + 1);
         // The failure's own seed is the likeliest to give it again. But it was chosen for failing with the old programs,
         // and any change might pass with it. So it counts only once.
         let (pair, old) = (number / 2, &self.sides[0].episode);
@@ -401,7 +407,7 @@ impl Retry {
         let episode = &self.sides[1].episode;
         let whole = self.whole.as_ref().map(|whole| whole.plan(run.plan.seed, episode.latency_ns));
         self.times.range_ns(episode, run).into_iter().for_each(|range_ns| self.gaps.widen(range_ns));
-        let mut all = self.times.shifts(episode, run, whole.as_ref(), nth, self.least_pairs());
+        let mut all = self.times.shifts(episode, run, whole.as_ref(), nth, self.runs[0]);
         all.extend(shifts::survey(run, nth).filter(|_| !record.timeline.busy_ns.is_empty()));
         all.extend(whole.map(|whole| Shift::whole(whole, run)));
         all
@@ -582,7 +588,7 @@ impl Retry {
 
     pub fn is_done(&self) -> bool {
         let has_run_file = self.has_recurred() || self.file.as_ref().is_none_or(FileRun::is_done);
-        self.trials.is_empty() && has_run_file && !self.wants_trial()
+        self.trials.is_empty() && has_run_file && self.next_trial().is_none()
     }
 
     /// The ways in which the new programs failed.

@@ -121,6 +121,11 @@ impl Side {
         now.iter().any(|(failure, lines)| Some(lines) > earlier.get(failure))
     }
 
+    /// Whether [`Side::missed_aim`] depends on how the old programs did.
+    pub fn may_have_missed_aim(&self) -> bool {
+        self.aims.values().chain(self.reaches.values().flatten()).any(|[all, found]| 2 * found < *all)
+    }
+
     /// Why these programs were not put to the test that the old ones were, if a fault found its line less than half as often.
     pub fn missed_aim(&self, old: &Self) -> Option<String> {
         let is_off = |[all, found]: [u64; 2], [old_all, old_found]: [u64; 2]| 2 * found * old_all < old_found * all;
