@@ -32,3 +32,8 @@ That would save one boot in 30 to 200 runs, and was not built. `why` now runs on
 | this design | 14%, 9%, 16% |
 
 **The aim of under 15% was met in two runs of three.** One search of only 10 s had 26%. What is left is each aimed job's replay from `fork_at` to its moment, and its forks. This boot takes under a second, so a system with a longer one should gain more. None was measured.
+
+## What a tester found
+
+A model that wrote none of this searched four times after one `run`, on a farm of two hosts: undisturbed, with the leader killed after 1.5 s, with a host killed then, and after both agents had started again.
+Each search found the planted failure and lost no run, and each finding replayed from the boot with its digest. The first two had the boot of the `run`. The last two shared another, so the fourth took it from the store.
