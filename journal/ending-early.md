@@ -28,4 +28,5 @@ Only the driver can end a branch, since a run that is cut short has no verdict. 
 | **A `signal` fault that the sweep adds to each branch** | It forks, replays and shrinks as any fault does |
 
 The signal is `WINCH`. It goes to every process of a name, and `USR1` would kill a driver's helpers, or a driver with no handler. A search sends none, since it adds faults to runs that have ended.
+It did not shift as any fault does: [`retry` moved faults past it](bugs/retry-moves-faults-past-a-finish.md). With `[kubernetes]`, a tester's two branches ended after 18 and 20 s of a test of 100.
 The gain is by arithmetic at most 1.64 on that suite. It was not measured, and counts towards no target.

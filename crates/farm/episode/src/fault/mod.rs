@@ -204,6 +204,11 @@ impl Fault {
     pub fn is_awaited(&self) -> bool {
         !self.optional && !self.by_caller
     }
+
+    /// Whether it is the signal of a sweep's `finish`, which tells a driver that the faults are over.
+    pub fn is_finish(&self) -> bool {
+        self.optional && !self.drawn && matches!(&self.action, Action::Signal(it) if it.signal == crate::Signal::WINCH)
+    }
 }
 
 impl From<Condition> for Action {

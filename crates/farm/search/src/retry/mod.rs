@@ -375,7 +375,7 @@ impl Retry {
                 // Few trials must try every time, so one that ends before its shifts leaves its share to the next.
                 trial.share = if self.may_stop_early { self.trials_shifted } else { number / 2 };
                 self.trials_shifted += 1;
-                trial.add_shifts(self.shifts_of(trial.share, &run, record));
+                trial.add_shifts(self.shifts_of(trial.share, &run, trial.calm.as_ref(), record));
             }
         }
         if number % 2 == 1 && !has_failed && self.target.is_whole(&trial.aimed) {
@@ -403,12 +403,14 @@ impl Retry {
     }
 
     /// What the new programs' trial with the `nth` share goes on with after its aimed run.
-    fn shifts_of(&mut self, nth: u32, run: &Run, record: &Record) -> Vec<Shift> {
+    fn shifts_of(&mut self, nth: u32, run: &Run, calm: Option<&Run>, record: &Record) -> Vec<Shift> {
         let episode = &self.sides[1].episode;
         let whole = self.whole.as_ref().map(|whole| whole.plan(run.plan.seed, episode.latency_ns));
-        self.times.range_ns(episode, run).into_iter().for_each(|range_ns| self.gaps.widen(range_ns));
-        let mut all = self.times.shifts(episode, run, whole.as_ref(), nth, self.runs[0]);
-        all.extend(shifts::survey(run, nth).filter(|_| !record.timeline.busy_ns.is_empty()));
+        let long = &self.times.unfinished_run(run, calm);
+        self.times.range_ns(episode, long).into_iter().for_each(|range_ns| self.gaps.widen(range_ns));
+        let mut all =
+            self.times.shifts(episode, long, whole.as_ref().map(shifts::unfinished).as_ref(), nth, self.runs[0]);
+        all.extend(shifts::survey(long, nth).filter(|_| !record.timeline.busy_ns.is_empty()));
         all.extend(whole.map(|whole| Shift::whole(whole, run)));
         all
     }

@@ -92,6 +92,12 @@ pub fn survey(run: &Run, nth: u32) -> Option<Shift> {
     Some(Shift { surveys: Some(run.clone()), ..Shift::of(plan, run) })
 }
 
+/// A plan without the signals of a sweep's `finish`. Faults that moved past those would meet the driver's checks.
+pub fn unfinished(plan: &Plan) -> Plan {
+    let spans = plan.spans.iter().filter(|span| !(span.start.is_finish() && has_drawn(plan)));
+    Plan { spans: spans.cloned().collect(), ..plan.clone() }
+}
+
 /// A plan in which some faults began at one time, and now begin and end at others.
 struct Moved {
     plan: Plan,
@@ -117,6 +123,14 @@ impl Times {
     pub fn of(episode: &Episode) -> Self {
         let fork_at_ns = episode.fork_at_ns.or(episode.after_setup.then_some(0));
         Self { fork_at_ns, sweeps: crate::explore::sweeps(episode) }
+    }
+
+    /// A run as its shifts see it. Without its `finish` it lasts as long as a `calm` one, and at least as its sweeps reach.
+    pub fn unfinished_run(&self, run: &Run, calm: Option<&Run>) -> Run {
+        let plan = unfinished(&run.plan);
+        let reaches_ns = self.sweeps.iter().map(|sweep| self.fork_at_ns.unwrap_or(0) + sweep.reach_ns());
+        let end_ns = calm.map(|calm| calm.end_ns).or(reaches_ns.max()).filter(|_| plan.spans != run.plan.spans);
+        Run { plan, end_ns: run.end_ns.max(end_ns.unwrap_or(0)), ..run.clone() }
     }
 
     /// No shift has a plan's faults begin before this time.

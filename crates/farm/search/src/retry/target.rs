@@ -130,11 +130,14 @@ impl Target {
         let (sweeps, zones) = (crate::explore::sweeps(new), Zones::of(old, &spans));
         let starts_ns = Vec::from_iter(spans.iter().map(|span| span.start.at_ns));
         let since_ns = |at_ns| starts_ns.iter().copied().rfind(|start_ns| *start_ns < at_ns).unwrap_or(0);
+        // A `finish` follows no line, so that the cluster gets as long to recover as it did.
+        let silent = Record::default();
+        let lines_for = |span: &Span| if span.start.is_finish() { &silent } else { record };
         let step = |span: Span| Step {
             earliest_ns: earliest_ns(&sweeps, start_ns, &span, new).map_or(0, |at_ns| at_ns.min(span.start.at_ns)),
             forks: forks.extract_if(.., |fork| fork.at_ns == span.start.at_ns).collect(),
-            cues: cues(&span.start, record),
-            landmarks: landmarks(&span.start, since_ns(span.start.at_ns), record),
+            cues: cues(&span.start, lines_for(&span)),
+            landmarks: landmarks(&span.start, since_ns(span.start.at_ns), lines_for(&span)),
             printed: printed(record, old.members.len(), span.start.at_ns),
             span,
         };

@@ -22,12 +22,12 @@ pub struct Cue {
 }
 
 impl Cue {
-    /// The last line of the member that a fault hit, or else the last of any.
+    /// The last line of the member that a fault hit, or else the last of any. A `finish` keeps its distance from the faults.
     pub fn of(span: &Span, record: &Record) -> Option<Self> {
         let before = |member| Self::before(span.start.at_ns, member, record);
         let of_anyone =
             || record.members.iter().filter_map(|member| before(member.index)).min_by_key(|cue| cue.delay_ns);
-        span.start.action.member().and_then(before).or_else(of_anyone)
+        span.start.action.member().and_then(before).or_else(of_anyone).filter(|_| !span.start.is_finish())
     }
 
     fn before(at_ns: u64, member: u16, record: &Record) -> Option<Self> {

@@ -4,6 +4,7 @@ mod accounts;
 mod bursts;
 mod evidence;
 mod files;
+mod finishing;
 mod ladder;
 mod origins;
 mod planted;
