@@ -32,6 +32,21 @@ An agent saves one at a time, since a batch's runs come due together and each sa
 
 The gap is 8 minutes and not 10, so that a restore and a somewhat slower replay still reach any moment within ten. It counts only the time in which the cluster runs. No episode of the kubeadm suite lasts that long, so the suite pays nothing.
 
+## What a tester found
+
+The tester was a model that wrote none of this. It ran real agents with a checkpoint every 100 or 500 ms, once for each case. Most episodes had free computing, a seed and a date, so that an undisturbed run gave the digest to expect.
+
+| case | result |
+|---|---|
+| Two hosts were killed in a row, and the leader between them. The episodes had a guest's own faults, a history with and without a lost write, evidence, `results` and a capture. | The digest was that of a run with no checkpoints. So was every file but the report, the record and the recording. |
+| Compose services with a test template, and faults that count from set-up, lost their host. | Both went on from a checkpoint, with the same digest and files. |
+| Two hosts were drained in turns eleven times, and one batch was cancelled meanwhile. | The run had one attempt and the same digest. The cancelled one was `incomplete`. |
+| Three busy runs with charged computing had an agent of one core. | Replays from four of one run's checkpoints were exact. |
+| The last checkpoint was damaged. All were damaged. All were deleted. | It went on from an earlier one in the first case, and started afresh in the others, with the same digest. |
+
+Reading found two holes, which are mended: [a sick first host](bugs/resumed-run-hides-its-sick-first-host.md), and [another team's checkpoints](bugs/replay-starts-from-another-teams-checkpoint.md).
+An audit of a resumed run was only read. It replays from the boot, and can close a host only for that host's own replays.
+
 ## What is left
 
 | what | why |

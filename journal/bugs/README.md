@@ -926,6 +926,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | mended |
 | [replay-panics-beside-reserved-addresses](replay-panics-beside-reserved-addresses.md) | A replay panicked if its shadow lay in reserved addresses | mended |
 | [replay-passes-another-failure](replay-passes-another-failure.md) | A replay that broke another assertion counted as exact | mended |
+| [replay-starts-from-another-teams-checkpoint](replay-starts-from-another-teams-checkpoint.md) | A replay could start from another team's checkpoint | mended |
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | mended |
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | mended |
 | [reply-handed-to-another-thread-is-warped-over](reply-handed-to-another-thread-is-warped-over.md) | A reply that was handed to another thread was warped over | mended |
@@ -984,6 +985,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [resume-that-is-paused-short-exits-with-0](resume-that-is-paused-short-exits-with-0.md) | `resume --until` exited with 0 when another caller paused the cluster first | mended |
 | [resume-until-gives-up-when-the-leader-restarts](resume-until-gives-up-when-the-leader-restarts.md) | `resume --until` gave up when the leader restarted | mended |
 | [resumed-listing-skips-files](resumed-listing-skips-files.md) | A listing that was resumed on a new descriptor skipped files | mended |
+| [resumed-run-hides-its-sick-first-host](resumed-run-hides-its-sick-first-host.md) | A run that went on from a checkpoint hid that its first host was sick | mended |
 | [retention-forgets-the-host-that-a-batch-waits-for](retention-forgets-the-host-that-a-batch-waits-for.md) | Retention forgot the host that a batch waited for | mended |
 | [retry-aims-only-the-mildest-branch](retry-aims-only-the-mildest-branch.md) | `retry` aimed only the mildest branch | mended |
 | [retry-and-why-give-up-on-a-member-that-starts-late](retry-and-why-give-up-on-a-member-that-starts-late.md) | `retry` and `why` gave up on a member that starts late | mended |
@@ -1003,6 +1005,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-makes-one-power-loss-a-rolling-restart](retry-makes-one-power-loss-a-rolling-restart.md) | `retry` made one power loss a rolling restart | mended |
 | [retry-misjudges-a-fix-beside-a-known-failed-test](retry-misjudges-a-fix-beside-a-known-failed-test.md) | `retry` could not confirm a fix beside a known failed test | mended |
 | [retry-moves-a-fault-and-hides-the-failure](retry-moves-a-fault-and-hides-the-failure.md) | `retry` moved a fault to before a failure, and said `fixed` | mended |
+| [retry-moves-faults-past-a-finish](retry-moves-faults-past-a-finish.md) | `retry` said `still_fails` of a correct program whose sweep had `finish` | mended |
 | [retry-never-undoes-a-trunks-later-fault](retry-never-undoes-a-trunks-later-fault.md) | `retry` never undoes a trunk's later fault | mended |
 | [retry-of-a-branch-of-a-shared-boot-has-one-seed](retry-of-a-branch-of-a-shared-boot-has-one-seed.md) | All runs of a retry had one chance, if the failure was a branch of a shared boot | mended |
 | [retry-of-a-drawn-fault-skips-the-files-later-ones](retry-of-a-drawn-fault-skips-the-files-later-ones.md) | `retry` of a drawn fault skipped the file's later ones | mended |

@@ -130,6 +130,7 @@ class Report(BaseModel, frozen=True):
     untried: bool = False
     skipped: bool = False
     resumed_at_seconds: float | None = None
+    resumed_from: list[str] = []
     assertions: list[Assertion] = []
     histories: list[HistoryReport] = []
     seed: int | None = None

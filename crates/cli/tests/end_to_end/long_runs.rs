@@ -4,6 +4,7 @@ use crate::support::{
     Running, eventually,
     nodes::{Nodes, kill},
 };
+use crate::teams::{ALL, as_holder, new_token};
 use serde_json::Value;
 use std::fs::File;
 
@@ -60,6 +61,20 @@ fn a_replay_starts_from_a_checkpoint_of_its_run_and_is_exact() {
         assert!(report["shared_seconds"].as_f64() > Some(0.0), "{report}");
     }
     assert_eq!(replay(&nodes, "out/plain", &["--until", "1s", "--fresh"])["shared_seconds"], 0.0);
+}
+
+#[test]
+fn a_replay_starts_from_no_checkpoint_of_another_team() {
+    let nodes = Nodes::new(1);
+    let _farm = (nodes.controller(0, &["--data", "data"]), agent(&nodes, "a"));
+    let [own, other] = ["own", "other"].map(|team| new_token(&nodes, team, ALL));
+    as_holder(nodes.write("plain.toml", episode(6, "")), &own, &["run", "plain.toml"]).exits(0);
+    let has_shared = |token: &String| {
+        let id = as_holder(&nodes, token, &["replay", "out/plain", "--until", "6s"]).ok();
+        as_holder(&nodes, token, &["resume", &id]).ok();
+        as_holder(&nodes, token, &["wait", &id, "--json"]).json()["shared_seconds"] != 0.0
+    };
+    assert_eq!([&other, &own].map(has_shared), [false, true]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::{
     process::{Command, Stdio},
 };
 
-const ALL: &str = "submit,read,exec";
+pub const ALL: &str = "submit,read,exec";
 const SLEEPER: &str = "warp = 'off'\n[[member]]\nname = 'm'\ncommand = ['sh', '-c', 'echo up; sleep 1h']\n";
 
 pub fn new_token(farm: &Scratch, team: &str, can: &str) -> String {

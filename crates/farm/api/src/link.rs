@@ -381,6 +381,8 @@ pub struct LaunchSpec {
     pub head: Option<(PrefixKey, ClusterId)>,
     /// The earlier attempts from whose checkpoints it may go on, oldest first.
     pub lost_attempts: Vec<ClusterId>,
+    /// It stores and finds only this team's checkpoints.
+    pub team: crate::Team,
     /// Otherwise nothing need be stored for other hosts.
     pub has_other_hosts: bool,
 }

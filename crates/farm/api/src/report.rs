@@ -39,6 +39,9 @@ pub struct Report {
     /// The cluster time of the checkpoint from which that attempt went on, if it did not start afresh.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resumed_at_seconds: Option<f64>,
+    /// If so, the hosts of the earlier attempts, which computed its past.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub resumed_from: Vec<String>,
     pub cluster_seconds: f64,
     /// The real time of all its attempts.
     pub wall_seconds: f64,
@@ -233,6 +236,7 @@ impl Report {
             attempts: retries.len() as u32 + 1,
             cluster_seconds: seconds(record.clock_ns),
             resumed_at_seconds: record.resumed.map(|it| seconds(it.at_ns)),
+            resumed_from: Vec::new(),
             // A lost attempt's time is added with its loss.
             wall_seconds: seconds(
                 record.wall_ns.saturating_sub(record.resumed.map_or(record.shared_ns, |it| it.wall_ns)),

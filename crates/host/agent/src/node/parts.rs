@@ -14,7 +14,7 @@ use super::{
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, replay::Unfit};
 use futures_util::future::{BoxFuture, Shared, join};
 use lockstep_api::{
-    Cause, ClusterId, Error, ErrorKind, KeepPasses, Outcome, Record, Result,
+    Cause, ClusterId, Error, ErrorKind, KeepPasses, Outcome, Record, Result, Team,
     link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, PrefixKey, Programs, Source, Warp};
@@ -42,8 +42,9 @@ pub struct ForkLineage {
     turn: Option<Turn>,
     /// Set for a trunk that other episodes may share.
     pub prefix: Option<Prefix>,
-    /// These three are as in [`LaunchSpec`].
+    /// These four are as in [`LaunchSpec`].
     pub lost_attempts: Vec<ClusterId>,
+    pub team: Team,
     pub head: Option<(PrefixKey, ClusterId)>,
     pub has_other_hosts: bool,
     /// Those on this host.
@@ -186,6 +187,7 @@ impl Node {
                 own_seed,
                 head,
                 lost_attempts,
+                team,
                 has_other_hosts,
             } = spec;
             let placement: Vec<_> =
@@ -240,6 +242,7 @@ impl Node {
                 members,
                 head,
                 lost_attempts,
+                team,
                 has_other_hosts,
                 spec: encoded,
                 _files: files,

@@ -200,6 +200,8 @@ impl Leader {
             record.idle_ns = record.idle_ns.max(offset_ns);
         }
         let mut status = final_status(cluster, id, &record);
+        let resumed_from = farm.resumed_from(&farm.clusters[&id]);
+        let cluster = &farm.clusters[&id];
         let mut drawn_faults = api::DrawnFaults::default();
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
@@ -218,8 +220,12 @@ impl Leader {
             }
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
-        let mut report =
-            Report { bad_input, drawn_faults, ..Report::new(status.name.clone(), &record, hosts, Vec::new()) };
+        let mut report = Report {
+            bad_input,
+            drawn_faults,
+            resumed_from,
+            ..Report::new(status.name.clone(), &record, hosts, Vec::new())
+        };
         report.id = Some(id);
         farm.describe_hosts(id, &mut report);
         report.failures = lockstep_search::failure::named(Some(&farm.clusters[&id].episode), &record);

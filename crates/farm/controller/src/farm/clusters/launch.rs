@@ -4,7 +4,7 @@ use crate::{
     budget::LAUNCHES,
     farm::{
         leader::Leader,
-        state::{Cluster, Farm, Origin, out_of_reach},
+        state::{Cluster, Farm, Loss, Origin, out_of_reach},
         teams::uploads::not_uploaded,
     },
 };
@@ -40,17 +40,19 @@ pub(super) fn prefix_until(episode: &Episode, until_ns: Option<u64>) -> Option<P
 }
 
 impl Farm {
+    pub(in crate::farm) fn lost_attempts(&self, cluster: &Cluster) -> &[Loss] {
+        let Origin::Batch { batch, slot } = &cluster.origin else { return &[] };
+        let queue = self.batches.get(batch).and_then(|batch| batch.queue.as_ref());
+        queue.and_then(|queue| queue.losses.get(slot)).map_or(&[], Vec::as_slice)
+    }
+
     /// The lost attempts whose checkpoints a cluster may go on from. There are none if any of them, or its host, is in doubt.
     fn resumable_attempts(&self, cluster: &Cluster) -> Vec<ClusterId> {
-        let Origin::Batch { batch, slot } = &cluster.origin else { return Vec::new() };
         let is_plain =
             cluster.parts.len() == 1 && cluster.episode.branches.is_empty() && cluster.episode.follow.is_none();
-        let queue = self
-            .batches
-            .get(batch)
-            .filter(|it| is_plain && it.record.search.is_none())
-            .and_then(|it| it.queue.as_ref());
-        let losses = queue.and_then(|queue| queue.losses.get(slot)).map_or(&[][..], Vec::as_slice);
+        let is_search =
+            cluster.batch().and_then(|id| self.batches.get(id)).is_some_and(|it| it.record.search.is_some());
+        let losses = if is_plain && !is_search { self.lost_attempts(cluster) } else { &[] };
         let is_closed = |host: &String| self.health.why_closed(host).is_some();
         match losses.iter().any(|loss| loss.is_doubtful() || loss.hosts.iter().any(is_closed)) {
             true => Vec::new(),
@@ -148,6 +150,7 @@ impl Leader {
                     own_seed,
                     head,
                     lost_attempts: farm.resumable_attempts(cluster),
+                    team: cluster.origin.team(),
                     has_other_hosts,
                 },
             )

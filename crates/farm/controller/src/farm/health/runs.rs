@@ -79,7 +79,9 @@ impl Leader {
         }
         let hosts = || cluster.parts.iter().map(|part| &part.host);
         rulings.extend(hosts().filter_map(|host| Some((host, farm.evidence.slow.get(host)?.clone()))));
-        let closed = hosts().find_map(|host| Some(format!("host {host} {}", farm.health.why_closed(host)?.why)));
+        let earlier = farm.resumed_from(cluster);
+        let closed =
+            hosts().chain(&earlier).find_map(|host| Some(format!("host {host} {}", farm.health.why_closed(host)?.why)));
         let inherited = lacks.iter().find(|(.., is_hidden)| *is_hidden);
         let inherited = inherited.map(|(_, why, _)| format!("it began on a host that {why}"));
         let spoils_trunk = inherited.is_some() || cluster.is_trunk() && cluster.horizon_ns.is_none();
@@ -146,6 +148,12 @@ impl Farm {
     /// Whether its job is to go on from a run that already has its verdict, as in a search, with the files that that saw.
     fn follows_earlier_run(&mut self, id: ClusterId) -> bool {
         self.job_of(id).is_none_or(|open| open.job.ancestor.is_some() || open.job.episode.follow.is_some())
+    }
+
+    /// The hosts of a run's lost attempts, if it went on from a checkpoint. Its past is their work.
+    pub(in crate::farm) fn resumed_from(&self, cluster: &Cluster) -> Vec<String> {
+        let losses = self.lost_attempts(cluster).iter().filter(|_| cluster.records().any(|it| it.resumed.is_some()));
+        losses.flat_map(|loss| &loss.hosts).unique().cloned().collect()
     }
 
     /// Puts in a cluster's report what is known of its hosts as it ends.

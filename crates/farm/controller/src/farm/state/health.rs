@@ -301,7 +301,8 @@ impl Health {
                 _ => format!("host {host} was closed after this verdict, since it {}", finding.why),
             })
         };
-        let notices = Vec::from_iter(BTreeSet::from_iter(report.hosts.values()).into_iter().filter_map(later));
+        let hosts = BTreeSet::from_iter(report.hosts.values().chain(&report.resumed_from));
+        let notices = Vec::from_iter(hosts.into_iter().filter_map(later));
         report.host_notices.extend(notices);
     }
 }

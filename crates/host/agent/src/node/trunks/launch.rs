@@ -55,7 +55,7 @@ impl Launch {
         let (copy, points, saved, checkpoints, ties) = Default::default();
         let mut new =
             Self { node: node.clone(), id, lineage: lineage.clone(), spec, copy, points, saved, checkpoints, ties };
-        if let Some(restored) = node.restore_attempt(&lineage.lost_attempts, &new.spec).await {
+        if let Some(restored) = node.restore_attempt(&lineage, &new.spec).await {
             new.go_on_from(Some(restored)).await;
         } else if let Some((key, boot)) = lineage.head {
             new.go_on_from(node.restore_head(key, boot, &new.spec).await).await;
@@ -104,7 +104,7 @@ impl Launch {
 
     async fn replay_for_caller(&mut self, SharedPoint { key, .. }: SharedPoint) {
         let Some(leaves_ns) = leaves_ns(&self.spec) else { return };
-        let restored = self.node.restore_along(key, 0..leaves_ns, &self.spec).await;
+        let restored = self.node.restore_along(key, 0..leaves_ns, &self.lineage.team, &self.spec).await;
         let times_ns = on_the_way(restored.as_ref().map_or(0, |it| it.label.at_ns), leaves_ns);
         self.checkpoints = Some(Checkpoints::along_recording(key, times_ns));
         self.go_on_from(restored).await;

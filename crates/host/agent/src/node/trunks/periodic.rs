@@ -6,7 +6,7 @@
 use super::{LEASE_MS, Store, replayed::Past, stored::key_here, worth::is_worth_storing};
 use crate::{Answer, Command, Part, State, node::Node};
 use lockstep_api::{
-    ClusterId, Result,
+    ClusterId, Result, Team,
     catalog::{Label, Request},
     link::Keeping,
 };
@@ -20,12 +20,15 @@ use tokio::sync::watch;
 /// Only the checkpoints of this many of a run's last attempts are looked for.
 const MAX_RUNS: usize = 8;
 
-fn key_of(run: ClusterId) -> PrefixKey {
-    PrefixKey(blake3::derive_key("lockstep 2027-01 checkpoints of a run", &run.0.to_le_bytes()))
+/// Anybody can write a run's id into a recording, so the key is its team's own.
+fn key_of(run: ClusterId, team: &Team) -> PrefixKey {
+    let mut key = PrefixKey(blake3::derive_key("lockstep 2027-01 checkpoints of a run", &run.0.to_le_bytes()));
+    team.claim(&mut key);
+    key
 }
 
-pub(super) fn keys_of(runs: impl DoubleEndedIterator<Item = ClusterId>) -> Vec<PrefixKey> {
-    runs.rev().take(MAX_RUNS).map(key_of).collect()
+pub(super) fn keys_of(runs: impl DoubleEndedIterator<Item = ClusterId>, team: &Team) -> Vec<PrefixKey> {
+    runs.rev().take(MAX_RUNS).map(|run| key_of(run, team)).collect()
 }
 
 /// A digest of an episode up to a time. A run and its replay have the same, unless somebody has edited the results.
@@ -61,8 +64,8 @@ impl Node {
         while has_run_for(&mut states, gap).await {
             // Each takes as much memory again as its part, and a batch's runs all come due together.
             let _turn = self.trunk_saves.checkpoints.lock().await;
-            if let Some(part) = self.part_for_checkpoint(id).filter(|part| is_worth_storing(part, gap))
-                && let Err(error) = self.take_checkpoint(id, &part).await
+            if let Some((part, team)) = self.part_for_checkpoint(id).filter(|(part, _)| is_worth_storing(part, gap))
+                && let Err(error) = self.take_checkpoint(id, &team, &part).await
             {
                 tracing::info!(cluster = %id, %error, "a checkpoint is not stored");
             }
@@ -70,15 +73,16 @@ impl Node {
     }
 
     /// Only one that runs by itself to a batch's verdict, on this host alone, takes them.
-    fn part_for_checkpoint(&self, id: ClusterId) -> Option<Part> {
+    fn part_for_checkpoint(&self, id: ClusterId) -> Option<(Part, Team)> {
         let state = self.state.lock();
         let held = state.parts.get(&id).filter(|held| !held.is_trunk && !held.ties.has_points_ahead())?;
         let lineage = &held.lineage;
-        held.part.clone().filter(|_| !lineage.steered && lineage.parts == 1 && lineage.keeping != Keeping::Failures)
+        let takes_them = !lineage.steered && lineage.parts == 1 && lineage.keeping != Keeping::Failures;
+        held.part.clone().zip(takes_them.then(|| lineage.team.clone()))
     }
 
     /// The part stands still only while its guests fork, and never for the store.
-    async fn take_checkpoint(&self, run: ClusterId, part: &Part) -> Result<()> {
+    async fn take_checkpoint(&self, run: ClusterId, team: &Team, part: &Part) -> Result<()> {
         let (id, memory_bytes) = (ClusterId::random(), part.gauges().memory_bytes.load(Relaxed));
         self.store.check_room(memory_bytes)?;
         let draft = self.store.draft(id)?;
@@ -88,7 +92,7 @@ impl Node {
         };
         let begin = async {
             let episode = part.note_checkpoint(run.0).await?;
-            let (key, past, cost) = (key_here(key_of(run)), past_of(&episode, at_ns), self.checkpoint_gap);
+            let (key, past, cost) = (key_here(key_of(run, team)), past_of(&episode, at_ns), self.checkpoint_gap);
             let epoch_ns = episode.date_ns.unwrap_or_default();
             let label = Label { id, key, at_ns, past, boot: id, epoch_ns, memory_bytes, cost };
             let saving = part.save(lease, LEASE_MS, draft.file.try_clone()?, Some(self.store.seal(&label))).await?;

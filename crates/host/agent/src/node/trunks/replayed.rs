@@ -71,7 +71,9 @@ impl Node {
         };
         let next_ns = |latest: &Option<(u64, _)>| latest.as_ref().map_or(0, |(from_ns, _)| *from_ns) + LEAST_GAP_NS;
         let (mut latest, own) = (self.latest_trunk(key, &spec.episode, leaves_ns), self.spec_of_trunk(spec));
-        if let Some(Restored { part, label, .. }) = self.restore_along(key, next_ns(&latest)..leaves_ns, &own).await {
+        if let Some(Restored { part, label, .. }) =
+            self.restore_along(key, next_ns(&latest)..leaves_ns, &lineage.team, &own).await
+        {
             let paused = Arc::new(Paused { part, folder: own.folder, lineage: lineage.clone() });
             keep(label.at_ns, &paused, label.memory_bytes, label.cost);
             latest = Some((label.at_ns, paused));

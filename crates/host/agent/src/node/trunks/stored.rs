@@ -3,13 +3,17 @@
 use super::{Boot, LEASE_MS, periodic, replayed::Past};
 use crate::{
     Command, Part, PartSpec, RestoreAs,
-    node::{Node, load::CPU_KIND, parts::remove_folder},
+    node::{
+        Node,
+        load::CPU_KIND,
+        parts::{ForkLineage, remove_folder},
+    },
     replay::VERSION,
     snapshot::Snapshot,
 };
 use futures_util::future::try_join_all;
 use lockstep_api::{
-    ClusterId, ErrorKind, Result,
+    ClusterId, ErrorKind, Result, Team,
     catalog::{self, Label, Request, StoredTrunk},
 };
 use lockstep_episode::{Episode, Member, PrefixKey, Source};
@@ -66,10 +70,10 @@ impl Node {
         self.restore_latest(&[key], (0, None), spec, RestoreAs::Continuation, |label| label.boot == boot).await
     }
 
-    /// From the last checkpoint of these earlier attempts of the same episode.
-    pub(super) async fn restore_attempt(&self, attempts: &[ClusterId], spec: &PartSpec) -> Option<Restored> {
-        self.restore_latest(&periodic::keys_of(attempts.iter().copied()), (0, None), spec, RestoreAs::Attempt, |_| true)
-            .await
+    /// From the last checkpoint of the earlier attempts of the same episode.
+    pub(super) async fn restore_attempt(&self, lineage: &ForkLineage, spec: &PartSpec) -> Option<Restored> {
+        let keys = periodic::keys_of(lineage.lost_attempts.iter().copied(), &lineage.team);
+        self.restore_latest(&keys, (0, None), spec, RestoreAs::Attempt, |_| true).await
     }
 
     /// From a trunk along the launch's recording, or a checkpoint of the recorded run, between these times.
@@ -77,10 +81,11 @@ impl Node {
         &self,
         key: PrefixKey,
         times_ns: Range<u64>,
+        team: &Team,
         spec: &PartSpec,
     ) -> Option<Restored> {
         let runs = spec.replay.iter().flat_map(|replay| replay.recording.checkpointed_runs());
-        let keys = [vec![key], periodic::keys_of(runs.copied().map(ClusterId))].concat();
+        let keys = [vec![key], periodic::keys_of(runs.copied().map(ClusterId), team)].concat();
         let as_it_ran = LazyLock::new(|| Episode { members: spec.submitted.clone(), ..spec.episode.clone() });
         let past = |label: &Label| match label.key == key_here(key) {
             true => Some(Past::of(&spec.episode, label.at_ns).digest()),

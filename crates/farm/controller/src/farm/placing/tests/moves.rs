@@ -70,6 +70,7 @@ async fn next_target(leader: &Leader, old: &mut FakeAgent) -> String {
         own_seed,
         head,
         lost_attempts: Vec::new(),
+        team: Default::default(),
         has_other_hosts,
     };
     old.answer(&call, Ok(Answer::Spec(spec.into())));

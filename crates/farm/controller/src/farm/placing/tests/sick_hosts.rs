@@ -3,7 +3,7 @@
 use super::*;
 use crate::farm::{hosts::stuck::Waits, tests::add_callers};
 use lockstep_api::{DrainRequest, HostState};
-use lockstep_record::{Lookup, Lookups};
+use lockstep_record::{Lookup, Lookups, Resumed};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const SEQ: &str = "/usr/bin/seq";
@@ -169,6 +169,37 @@ async fn a_failure_that_looked_for_a_missing_file_is_not_hidden_by_a_pass_that_n
     let Report { outcome, reason, retries, .. } = placing(&Stores::new(), work).await;
     assert!(outcome == Outcome::Incomplete && reason.unwrap().ends_with("the failure may be real"));
     assert!(retries[0].ends_with("fail: real"));
+}
+
+#[tokio::test]
+async fn a_run_that_went_on_from_a_checkpoint_is_judged_by_its_earlier_hosts_too() {
+    for (is_resumed, is_closed_in_time) in itertools::iproduct!([true, false], [true, false]) {
+        let work = async |leader: &Arc<Leader>| {
+            let mut first = FakeAgent::join(leader, "h0");
+            submit(leader, BATCH, &[PLAIN], None).await;
+            first.launch().await;
+            Hosts::of(leader).drain("h0", true).unwrap();
+            first.hang_up();
+            let reborn = lockstep_api::link::Agent { incarnation: 2, ..FakeAgent::describe("h0") };
+            let mut agents =
+                vec![FakeAgent::join_as(leader, reborn, Vec::new()).unwrap(), FakeAgent::join(leader, "h1")];
+            let second = agents[1].launch().await;
+            agents.push(FakeAgent::join(leader, "h2"));
+            let close = |agents: &[FakeAgent]| {
+                agents.iter().zip([SPEED / 5, SPEED, SPEED]).for_each(|(it, speed)| it.report_health(speed, false));
+                leader.judge_speeds(&mut leader.farm());
+            };
+            is_closed_in_time.then(|| close(&agents));
+            let resumed = is_resumed.then_some(Resumed { at_ns: 1, wall_ns: 1 });
+            agents[1].end(second, Record { resumed, ..passed(0) });
+            play(leader, &mut agents, 1, |_, _| passed(0)).await;
+            close(&agents);
+            reports(leader).await.remove(0)
+        };
+        let report = placing(&Stores::new(), work).await;
+        assert_eq!(report.attempts, 2 + u32::from(is_resumed && is_closed_in_time), "{report:?}");
+        assert_eq!(report.host_notices.len(), usize::from(is_resumed && !is_closed_in_time), "{report:?}");
+    }
 }
 
 fn free_stuck_for(leader: &Arc<Leader>, waits: &mut Waits, seconds: u32) {
