@@ -263,6 +263,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Second readings of the tests of histories](second-readings-of-histories.md)
 - [Second readings of the tests of suites](second-readings-of-suites.md)
 - [Second readings of the tests of names, connections and paths](second-readings-of-names-and-paths.md)
+- [Second readings of the loop's tests, and of three older changes](second-readings-of-the-loop.md)
 - [Second readings of the tests of stages](second-readings-of-stages.md)
 - [Second readings of the later testers' changes](second-readings-of-the-later-testers.md)
 - [How the outside check knows that a branch is untried](untried-in-the-check.md)
