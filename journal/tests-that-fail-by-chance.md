@@ -16,6 +16,8 @@ All of it ran side by side on 32 cores, at a load of about 100.
 | All Rust tests but the longest few | 10 | The cgroup's bug twice, and the hang below. |
 | The Python tests, the checks and the reproducers | 8 each | The kill below. |
 
+A breach of `no_leak` that showed twice under a load of about 100 was [a bug in the product](bugs/late-write-outlives-a-deletion-that-was-cut-short.md).
+
 The cheap loops found the most. A whole run takes ten minutes to try each test once.
 
 ## Not explained
@@ -23,10 +25,6 @@ The cheap loops found the most. A whole run takes ten minutes to try each test o
 - `a_shortage_in_which_an_agent_first_starts_costs_no_episode` once hung for 600 s. Its farm wrote its ninth entry after 75 s, not the usual 14, and then no other. The same script then passed over 500 runs, 300 of them thirty at a time on three cores.
   We guessed that `up` waits for an orphan after `SIGTERM`, but none was left, and the second farm had begun. The test waits for two lost attempts, so it also hangs if a leftover keeps the disk under the 32 MiB that a host needs. That was not shown.
 - In `test_every_promise_holds_under_faults[s3]` an agent once died of `SIGKILL` with no fault aimed at it. Others were killing their own processes then, and ids were reused quickly, so a stale id is our guess.
-- At 88420a6a, on a machine with a load of about 100, the same test once broke `no_leak`: two endings of 13 KB stayed in the bucket after their batch was deleted. All six of its verdicts had been delivered, so nothing was lost, and the daily sweep deletes such strays.
-  The leader of term 1 wrote both as a `late` fault began, which cuts each write's answer and lands it 6 s later. That leader was then cut off, two more led for under a second each, and the store was lost and restored 19 s after the writes.
-  Our first guess was that `delete_discarded` spares an inherited attempt that its batch no longer wants. The code refutes that: `Searches::adopt` gives every such attempt a key under its batch, so it goes with the batch.
-  A write that lands after the first repeat of a deletion is not the cause either, since the check waits 90 s and the second repeat comes after 65. The cause is unknown, and so is whether 0ff946fc can do the same.
 - At aad84e86 the long check on S3 saw one takeover of 6.075 s, against its bound of 6 s, after the leader was paused. Kubernetes' conformance tests filled all 32 cores meanwhile. Its 4,297 verdicts had no other breach. The bound was not changed.
 
 None of these tests was changed.

@@ -567,6 +567,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [late-try-without-a-moment-outlasts-its-leader](late-try-without-a-moment-outlasts-its-leader.md) | A late try that named no moment was obeyed by the next leader | mended |
 | [late-try-without-a-moment-outlasts-one-that-had-one](late-try-without-a-moment-outlasts-one-that-had-one.md) | A late try with no moment was obeyed by the next leader, if a later try had one | mended |
 | [late-write-of-a-lost-log-stops-a-restore](late-write-of-a-lost-log-stops-a-restore.md) | A lost log's late write stopped a restore | mended |
+| [late-write-outlives-a-deletion-that-was-cut-short](late-write-outlives-a-deletion-that-was-cut-short.md) | A late write outlived a deletion that was cut short | mended |
 | [late-write-outlives-its-deleted-batch](late-write-outlives-its-deleted-batch.md) | A late write outlives its deleted batch | mended |
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
 | [later-backup-is-replaced-by-an-earlier-ones-log](later-backup-is-replaced-by-an-earlier-ones-log.md) | A later backup of etcd was replaced by an earlier one's log | mended |

@@ -77,12 +77,15 @@ impl Leader {
             objects.delete_results(&lease, again.clusters.clone()).await?;
         }
         objects.delete_results(&lease, clusters.clone()).await?;
-        objects.delete_batch(&lease, &folder).await?;
-        let done = Write::Delete(format!("{FOLDER}{folder}"));
         again.clusters.extend(clusters);
-        again.batches.push(folder);
-        let is_recent = ended_at_s > Some(date().saturating_sub(LATEST_WRITE).as_secs());
-        self.journal.write([vec![done], if is_recent { again.plan() } else { Vec::new() }].concat());
+        again.batches.push(folder.clone());
+        if ended_at_s > Some(date().saturating_sub(LATEST_WRITE).as_secs()) {
+            // Once the chunks are gone, a later leader could not tell which deletions to repeat.
+            self.journal.write(again.plan());
+            self.journal.durable().await?;
+        }
+        objects.delete_batch(&lease, &folder).await?;
+        self.journal.write([Write::Delete(format!("{FOLDER}{folder}"))]);
         Ok(())
     }
 }

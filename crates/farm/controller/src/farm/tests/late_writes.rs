@@ -99,3 +99,29 @@ async fn results_that_land_after_their_deletion_go_under_any_leader_unless_a_res
     assert_eq!(left_at(1000).await, ids.into());
     assert_eq!(stores.lead(clusters_of_verdicts).await, [ids[0]; 3]);
 }
+
+#[tokio::test]
+async fn a_late_write_is_deleted_again_wherever_its_batchs_deletion_was_cut_short() {
+    for writes in 0.. {
+        let stores = Stores::new();
+        let finish = async |leader: &Arc<Leader>| {
+            let id = add_trunk(leader).await;
+            end(leader, id).await;
+            Verdicts::of(leader).pack(BATCH).await.and(leader.journal.durable().await).unwrap();
+            Results::of(&stores, id)
+        };
+        let late = stores.term(usize::MAX, finish).await.unwrap();
+        let delete = async |leader: &Arc<Leader>| {
+            Sweeper::of(leader).delete_batch(BATCH).await.and(leader.journal.durable().await).unwrap();
+        };
+        let is_whole = stores.term(writes, &delete).await.is_some();
+        stores.term(usize::MAX, &delete).await.unwrap();
+        late.land();
+        let repeat = async |leader: &Arc<Leader>| leader.repeat_deletions(crate::farm::date().as_secs() + 10).await;
+        stores.term(usize::MAX, repeat).await.unwrap().unwrap();
+        assert_eq!(stores.results(), BTreeSet::new(), "after {writes} writes");
+        if is_whole {
+            break;
+        }
+    }
+}
