@@ -14,10 +14,14 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     io,
     os::fd::{AsFd, AsRawFd, OwnedFd},
+    time::{Duration, Instant},
 };
+
+/// After an audit, suspects gather for a millisecond for each so many processes. That is about as long as its listings took.
+const PROCESSES_PER_MILLISECOND: usize = 250;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FileId {
@@ -44,11 +48,29 @@ fn last_name(path: &str) -> &str {
     path.trim_end_matches(" (deleted)").rsplit('/').next().unwrap_or_default()
 }
 
+/// By group, each process's id on the host and in this namespace.
+type Listing = HashMap<Pid, Vec<(u32, Pid)>>;
+
+/// A member that is to be audited.
+pub struct Suspect<'a> {
+    pub group: Pid,
+    pub control: &'a OwnedFd,
+    /// The files that it must not have.
+    pub foreign: &'a [FileId],
+}
+
+impl Suspect<'_> {
+    fn among<'a>(&self, listing: &'a Listing) -> &'a [(u32, Pid)] {
+        listing.get(&self.group).map_or(&[], Vec::as_slice)
+    }
+}
+
 /// It works in an init. That reaps nothing and moves nothing between groups meanwhile, so no process can slip out of its lists.
 #[derive(Default)]
 pub struct Auditor {
     /// The ids in this namespace of the children that have been listed, by the host's.
     pids: BTreeMap<u32, Pid>,
+    last_audit: Option<Instant>,
 }
 
 impl Auditor {
@@ -56,45 +78,63 @@ impl Auditor {
         self.pids.retain(|_, other| *other != pid);
     }
 
-    /// The error says why a member cannot be cleared just now.
-    pub fn audit(&mut self, proc: &HostProc, group: Pid, control: &OwnedFd, foreign: &[FileId]) -> io::Result<()> {
-        if raw::has_unread_messages(control)? {
-            return Err(io::Error::other("it has left descriptors on its socket"));
-        }
-        let processes = self.processes_in(proc, group)?;
-        let before = processes.iter().map(|(host_pid, _)| switches(proc, *host_pid)).collect::<io::Result<Vec<_>>>()?;
-        for &(host_pid, _) in &processes {
-            let (maps, open) = (proc.read(&format!("{host_pid}/maps"))?, proc.open_files(host_pid)?);
-            let is_held = |file: &&FileId| {
-                open.contains(&(file.device, file.inode)) || maps.lines().any(|line| file.is_mapped_by(line))
-            };
-            if let Some(file) = foreign.iter().find(is_held) {
-                return Err(io::Error::other(format!("it has kept the other side's {}", file.name)));
-            }
-        }
-        // One that ran could have moved a file to where the search had already been.
-        let mut has_run = false;
-        for (&(host_pid, pid), before) in processes.iter().zip(before) {
-            take_off_its_cpu(pid)?;
-            has_run |= switches(proc, host_pid)? != before;
-        }
-        if has_run || self.processes_in(proc, group)? != processes {
-            return Err(io::Error::other("it does not stand still"));
-        }
-        Ok(())
+    /// How much longer suspects should gather for the next audit.
+    pub fn due_in(&self) -> Duration {
+        let gap = Duration::from_millis((self.pids.len() / PROCESSES_PER_MILLISECOND) as u64);
+        self.last_audit.map_or(Duration::ZERO, |last| gap.saturating_sub(last.elapsed()))
     }
 
-    fn processes_in(&mut self, proc: &HostProc, group: Pid) -> io::Result<Vec<(u32, Pid)>> {
-        let mut found = Vec::new();
+    /// Each error says why that member cannot be cleared just now.
+    ///
+    /// A listing takes time for every process of the cluster and its forks, so the suspects share the two that they need.
+    pub fn audit(&mut self, proc: &HostProc, suspects: &[Suspect]) -> io::Result<Vec<io::Result<()>>> {
+        let sockets = Vec::from_iter(suspects.iter().map(|suspect| raw::has_unread_messages(suspect.control)));
+        let before = self.list(proc)?;
+        let searches = Vec::from_iter(suspects.iter().zip(sockets).map(|(suspect, has_unread)| match has_unread? {
+            true => Err(io::Error::other("it has left descriptors on its socket")),
+            false => search(proc, suspect.among(&before), suspect.foreign),
+        }));
+        let after = self.list(proc)?;
+        self.last_audit = Some(Instant::now());
+        let judge = |(suspect, has_run): (&Suspect, io::Result<bool>)| {
+            if has_run? || suspect.among(&before) != suspect.among(&after) {
+                return Err(io::Error::other("it does not stand still"));
+            }
+            Ok(())
+        };
+        Ok(suspects.iter().zip(searches).map(judge).collect())
+    }
+
+    fn list(&mut self, proc: &HostProc) -> io::Result<Listing> {
+        let mut listing = Listing::new();
         for host_pid in proc.read("thread-self/children")?.split_whitespace().filter_map(|it| it.parse().ok()) {
             let pid = self.pids.get(&host_pid).map_or_else(|| own_pid(proc, host_pid), |pid| Ok(*pid))?;
             self.pids.insert(host_pid, pid);
-            if process::getpgid(Some(pid))? == group {
-                found.push((host_pid, pid));
-            }
+            listing.entry(process::getpgid(Some(pid))?).or_default().push((host_pid, pid));
         }
-        Ok(found)
+        Ok(listing)
     }
+}
+
+/// Fails if one of the processes has a foreign file. Returns whether any of them ran meanwhile, and so could have moved
+/// a file to where the search had already been.
+fn search(proc: &HostProc, processes: &[(u32, Pid)], foreign: &[FileId]) -> io::Result<bool> {
+    let before = processes.iter().map(|(host_pid, _)| switches(proc, *host_pid)).collect::<io::Result<Vec<_>>>()?;
+    for &(host_pid, _) in processes {
+        let (maps, open) = (proc.read(&format!("{host_pid}/maps"))?, proc.open_files(host_pid)?);
+        let is_held = |file: &&FileId| {
+            open.contains(&(file.device, file.inode)) || maps.lines().any(|line| file.is_mapped_by(line))
+        };
+        if let Some(file) = foreign.iter().find(is_held) {
+            return Err(io::Error::other(format!("it has kept the other side's {}", file.name)));
+        }
+    }
+    let mut has_run = false;
+    for (&(host_pid, pid), before) in processes.iter().zip(before) {
+        take_off_its_cpu(pid)?;
+        has_run |= switches(proc, host_pid)? != before;
+    }
+    Ok(has_run)
 }
 
 fn own_pid(proc: &HostProc, host_pid: u32) -> io::Result<Pid> {

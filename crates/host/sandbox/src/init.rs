@@ -5,7 +5,7 @@
 
 use crate::{
     Death,
-    audit::Auditor,
+    audit::{Auditor, Suspect},
     confine, raw,
     usage::HostProc,
     wire::{self, Answer, Audit, Enclosed, News, ToInit},
@@ -17,7 +17,10 @@ use nix::sys::{
 };
 use rustix::{
     buffer::spare_capacity,
-    event::epoll::{self, EventData, EventFlags},
+    event::{
+        Timespec,
+        epoll::{self, EventData, EventFlags},
+    },
     io::retry_on_intr,
     net::{RecvFlags, SendFlags},
     pipe::{self, PipeFlags},
@@ -51,7 +54,7 @@ struct Member {
     joined: u32,
     /// How many processes a copy has once it is whole.
     expected: u32,
-    /// Once it has been audited it takes in no process, since that could bring a file along.
+    /// Once its audit has been asked for it takes in no process, since that could bring a file along.
     is_closed: bool,
     dead: bool,
 }
@@ -61,6 +64,8 @@ struct Init<'a> {
     filter: &'a BpfProgram,
     proc: HostProc,
     auditor: Auditor,
+    /// Those that wait for an answer, with their members' numbers.
+    audits: Vec<(u64, Audit)>,
     events: OwnedFd,
     /// The two ends of the pipe that is every guest's standard error.
     last_words: (OwnedFd, OwnedFd),
@@ -80,6 +85,7 @@ pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram, proc: HostP
         filter,
         proc,
         auditor: Auditor::default(),
+        audits: Vec::new(),
         events: epoll::create(epoll::CreateFlags::empty())?,
         last_words: pipe::pipe_with(PipeFlags::NONBLOCK)?,
         heard: None,
@@ -89,9 +95,10 @@ pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram, proc: HostP
     init.watch(agent, AGENT)?;
     init.watch(&signals, CHILD_ENDED)?;
     wire::send(agent, &Answer::Ok(()), &[], SendFlags::empty())?;
-    let mut ready = Vec::with_capacity(64);
+    let mut ready = Vec::with_capacity(256);
     loop {
-        retry_on_intr(|| epoll::wait(&init.events, spare_capacity(&mut ready), None))?;
+        let audit_in = Timespec::try_from(init.auditor.due_in()).ok().filter(|_| !init.audits.is_empty());
+        retry_on_intr(|| epoll::wait(&init.events, spare_capacity(&mut ready), audit_in.as_ref()))?;
         for event in ready.drain(..) {
             match event.data.u64() {
                 AGENT => {
@@ -104,6 +111,9 @@ pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram, proc: HostP
                 }
                 member => init.serve(member),
             }
+        }
+        if init.auditor.due_in().is_zero() {
+            init.audit();
         }
     }
 }
@@ -209,7 +219,10 @@ impl Init<'_> {
             }
         }
         match member.line.as_ref().map(|line| wire::receive::<Audit>(line, RecvFlags::DONTWAIT)) {
-            Some(Ok((foreign, _))) => self.audit(&mut member, &foreign),
+            Some(Ok((foreign, _))) => {
+                member.is_closed = true;
+                self.audits.push((number, foreign));
+            }
             Some(Err(error)) if error.kind() != io::ErrorKind::WouldBlock => {
                 self.forget(&mut member.line);
                 member.dead = true;
@@ -224,13 +237,24 @@ impl Init<'_> {
         }
     }
 
-    fn audit(&mut self, member: &mut Member, foreign: &Audit) {
-        member.is_closed = true;
-        let answer = match (member.group, &member.control) {
-            (Some(group), Some(control)) => self.auditor.audit(&self.proc, group, control, foreign),
-            _ => Err(io::Error::other("it has let go of its socket")),
-        };
-        member.tell(&News::Audited(answer.map_err(|error| error.to_string())), &[]);
+    /// Answers all the audits that were asked for since the last call.
+    fn audit(&mut self) {
+        let (asked, mut members, mut suspects) = (std::mem::take(&mut self.audits), Vec::new(), Vec::new());
+        for (member, foreign) in asked.iter().filter_map(|(number, foreign)| Some((self.members.get(number)?, foreign)))
+        {
+            if let (Some(group), Some(control)) = (member.group, &member.control) {
+                members.push(member);
+                suspects.push(Suspect { group, control, foreign });
+            } else {
+                member.tell_audited(Err("it has let go of its socket"));
+            }
+        }
+        if !suspects.is_empty() {
+            match self.auditor.audit(&self.proc, &suspects) {
+                Ok(answers) => members.iter().zip(answers).for_each(|(member, answer)| member.tell_audited(answer)),
+                Err(error) => members.iter().for_each(|member| member.tell_audited(Err(&error))),
+            }
+        }
     }
 
     fn forget(&self, socket: &mut Option<OwnedFd>) {
@@ -272,6 +296,10 @@ impl Member {
         if let Some(line) = &self.line {
             let _ = wire::send(line, news, fds, SendFlags::DONTWAIT);
         }
+    }
+
+    fn tell_audited(&self, answer: Result<(), impl ToString>) {
+        self.tell(&News::Audited(answer.map_err(|error| error.to_string())), &[]);
     }
 
     fn report_joined(&self, fds: &[BorrowedFd]) {

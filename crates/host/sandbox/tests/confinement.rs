@@ -208,6 +208,32 @@ fn a_copy_that_keeps_a_file_of_its_sources_is_found_out() {
 }
 
 #[test]
+fn members_that_are_audited_together_each_get_their_own_answer() {
+    let group = sandbox_group();
+    let pair = |nth| {
+        let (source, keeps) = (Probe::start(&group, None, None), nth % 2 == 0);
+        assert!(!keeps || source.call(SYS_dup3, &[STORE_FD, 40]) == Ok(40));
+        let copy = source.fork();
+        (source, copy, keeps)
+    };
+    let pairs = Vec::from_iter((0..16).map(pair));
+    std::thread::scope(|scope| {
+        for (source, copy, keeps) in &pairs {
+            scope.spawn(move || {
+                for _ in 0..10 {
+                    source.await_rid_of(copy, PATIENCE).unwrap();
+                    let refusal = || copy.await_rid_of(source, Duration::ZERO).unwrap_err().to_string();
+                    match keeps {
+                        true => eventually(|| refusal().contains("has kept")),
+                        false => copy.await_rid_of(source, PATIENCE).unwrap(),
+                    }
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn a_source_that_keeps_the_files_of_its_copy_is_found_out() {
     let source = Probe::start(&sandbox_group(), None, None);
     let copy = source.offer_fork();
