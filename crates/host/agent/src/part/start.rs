@@ -62,8 +62,9 @@ impl PartRunner {
         let mut runner = Self::without_guests(host, peering, &mailbox, past, base, folder)?;
         replay.into_iter().for_each(|replay| runner.books.recorder.follow(&mut runner.books.world, replay, 0));
         let Self { host, books, turns, .. } = &mut runner;
-        let (asked, has) = (books.world.plan.episode.claimed_cores(), turns.seating.own_cores);
-        if let Some(first) = books.world.members.first_mut().filter(|_| has < asked && !books.recorder.is_following()) {
+        let (episode, has) = (&books.world.plan.episode, turns.seating.own_cores);
+        let asked = episode.cores.filter(|_| has < episode.claimed_cores() && !books.recorder.is_following());
+        if let Some((first, asked)) = books.world.members.first_mut().zip(asked) {
             first.add_notice(0, &format!("the episode asks for {asked} cores, and its host has only {has}"));
         }
         let group = host.0.sandbox.sandbox_group()?;
