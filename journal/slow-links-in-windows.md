@@ -39,3 +39,28 @@ A packet that needs the agent used to lower the horizon of every running member.
 
 `window_model` got the spans, early packets, stops that drop them, and zones, before the code first ran. Its random runs on two hosts found an older slip in the barrier.
 A quiet acknowledgement whose flight was to begin exactly at a stop counted as in flight, though the stop could drop it. So up to 250 µs more could pass with no warp. It now counts as waiting, as a loud packet does.
+
+## What a tester tried
+
+The tester was a model that wrote none of this. It found no late packet, no early timer and no replay that differed.
+
+Its members sent datagrams, fragments, TCP streams and floods, answered at once, exited, and asked for faults. They printed the time of everything.
+Seeds chose 3 to 9 members, a latency from 250 µs to 11 ms, zones with latencies up to 25 ms, late starts, and up to 13 faults, often microseconds apart.
+Those were partitions, refusals, links with loss, jitter, duplicates, a bandwidth or an MTU, power losses, reboots, freezes, resets and new addresses.
+
+| what was compared | episodes | outcome |
+|---|---|---|
+| one core, `cores = 3`, forced lanes, cut windows, and two hosts with and without lanes | 108 | the same output and digest |
+| branches on one core, through snapshots on three, and on two hosts | 51 | the same output |
+| charged branches and their replays, on other numbers of cores and on two hosts | 30 | the same digest |
+| an unbroken run, one with 12 pauses, a fork and a save, and one paused at random | 16 | the same output |
+| floods that fill a link of 4 or 10 ms, with a freeze and a `link` fault | 4 | the same packets are dropped, and aad84e86 drops those too |
+| 240 and 300 members in 40 zones, with a partition of over 200 sides | 2 | the same output and digest |
+| 0ff946fc, with datagrams at fixed dates through zones, partitions, links, freezes and power losses | 20 | the same 17,704 arrivals, to the nanosecond |
+
+Half of the first two rows used only faults that aad84e86 has, and gave its output too, with one exception. **A seed now gives other losses on a link between zones.** A plain link used to move its dice with each packet, and no longer does.
+That showed in 6 of the first 26 episodes, so the later ones had no random conditions between zones. Digests differ from aad84e86's as well: in the one capture that we compared, the times were the same, and large datagrams no longer had the flag that forbids fragments.
+
+A farm of 0ff946fc with results and a queue of episodes that have zones opened whole. Its saved clusters and recordings are refused, as those of any other build are.
+
+Two things were wrong, neither of them a clock. The manual said that every cluster waits for its cores, and those from `start` and `fork` do not. And the notice of a small host gave the number of members as the cores that were asked for, if that was less.
