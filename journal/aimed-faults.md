@@ -34,4 +34,16 @@ The first version held only packets for other namespaces. Routing takes a pod's 
 A partition of the primary from the operator, written by hand, also loses a write. About one draw in 144 is that fault. Half of all draws are `delete`, `evict` and `kill`, which differ little here, and the search saw no pod's log to steer by.
 A twin that waits for its primary and never fails over gave no failure in 169 branches, of which 17 missed a fault. All three searches had the first version of the delay.
 
-**Limits.** A guest's request returns when the hunt begins, and not when it has hit.
+With the final delay and the rule that a packet must meet a pod's network fault, the twin gave no failure in 115 branches, of which 12 missed a fault. None of those lacked a packet.
+Seven drew a partition of the operator from other pods with its own labels, and it has only one. Five came due while no operator's pod was running. A sweep cannot know either when it draws.
+
+**A search for false passes** found five, each with its file in `bugs`: [a partition that meets no packet](bugs/pod-partition-that-meets-no-packet-passes.md), [a failed `undo`](bugs/failed-recovery-action-passes.md),
+[a second freeze or drain](bugs/end-of-one-pod-fault-ends-another.md), [a kind of fault that never acts in a sweep](bugs/aimed-fault-that-meets-no-request-counts-as-tried.md), and [a Python test that ends first](bugs/test-passes-before-its-aimed-fault-has-acted.md).
+These held, each in one run:
+
+- A run with four moves, a change of leader and a snapshot, while a role's command, an action and its `undo` were under way.
+- A partition with and without `peers`, and a delay, for both addresses of a dual-stack pod.
+- A quiet period in a Compose file, which ended an action, a partition and a kill, and left out a fault that was still asking for a role.
+- A `printed` pattern that three members matched all the time. It added at most 4% to the real time on crowded cores.
+
+**Limits.** An `undo` that never ends is like a fault with no end, and keeps no run from passing. A guest's request returns when the hunt begins, and not when it has hit.

@@ -1301,6 +1301,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [temporary-farm-waits-for-a-lent-file](temporary-farm-waits-for-a-lent-file.md) | A temporary farm waited for ever for a file that it had only been lent | mended |
 | [terminal-deadlocks-on-small-input](terminal-deadlocks-on-small-input.md) | A terminal deadlocked at 4 KiB of input | mended |
 | [test-commands-of-a-late-member-are-dropped](test-commands-of-a-late-member-are-dropped.md) | A late member's test commands were dropped | mended |
+| [test-passes-before-its-aimed-fault-has-acted](test-passes-before-its-aimed-fault-has-acted.md) | A Python test passed though its aimed fault had not acted | mended |
 | [thawed-member-stalls-for-seconds](thawed-member-stalls-for-seconds.md) | A thawed member stalled for seconds | mended |
 | [the-tests-copy-lost-tests-and-kept-a-secret](the-tests-copy-lost-tests-and-kept-a-secret.md) | The test's copy lost tests, and kept a secret | mended |
 | [threads-assertions-are-mixed](threads-assertions-are-mixed.md) | Assertions that threads wrote side by side were mixed | mended |

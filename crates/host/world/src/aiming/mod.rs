@@ -20,7 +20,7 @@ use super::{
 use lockstep_device::{NEVER, ToGuest, service::Errand};
 use lockstep_episode::{Action, Aimed, Fault, PodAction, Quarry};
 use lockstep_node_plan::pods::MET;
-use lockstep_record::{Event, EventKind, FaultSource, IdleFault};
+use lockstep_record::{Event, EventKind, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -48,7 +48,7 @@ struct Due {
     fault: Fault,
     source: FaultSource,
     /// The aimed fault that it carries out, unless it ends one.
-    aimed: Option<IdleFault>,
+    aimed: Option<Fault>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -137,27 +137,22 @@ impl Hunt {
     }
 }
 
-/// What a record lists if this fault does nothing.
-pub(super) fn idle(Fault { at_ns, action, .. }: &Fault) -> IdleFault {
-    IdleFault { at_ns: *at_ns, action: action.name().to_owned() }
-}
-
 impl Aiming {
     pub fn next_tick_ns(&self) -> u64 {
         let deadline = |hunt: &Hunt| if let Stage::Asking { until_ns } = hunt.stage { until_ns } else { NEVER };
         self.hunts.iter().map(deadline).fold(NEVER, u64::min)
     }
 
-    /// The faults that had come due by a time, and of which it was not yet known whether they act. Each comes with what it lacked.
-    pub fn undecided(&self, at_ns: u64) -> impl Iterator<Item = (&Fault, &'static str)> {
+    /// The faults that had come due by a time, and of which it was not yet known whether they act. Each comes with its author and what it lacked.
+    pub fn undecided(&self, at_ns: u64) -> impl Iterator<Item = (&Fault, Author, &'static str)> {
         let is_open = move |hunt: &&Hunt| hunt.fault.at_ns <= at_ns && hunt.concluded_ns.is_none_or(|ns| ns > at_ns);
         let lack = |hunt: &Hunt| if hunt.stage == Stage::Watching { "met a packet" } else { "acted" };
-        self.hunts.iter().filter(is_open).map(move |hunt| (&hunt.fault, lack(hunt)))
+        self.hunts.iter().filter(is_open).map(move |hunt| (&hunt.fault, hunt.author(), lack(hunt)))
     }
 
-    /// The aimed fault that this one carries out, while it is being applied. A search knows only the aimed one.
-    pub fn caller_of(&self, fault: &Fault) -> Option<IdleFault> {
-        self.taken.as_ref().filter(|due| due.fault == *fault)?.aimed.clone()
+    /// The aimed fault that this one carries out, while it is being applied. Lineages and searches know only the aimed one.
+    pub fn caller_of(&self, fault: &Fault) -> Option<&Fault> {
+        self.taken.as_ref().filter(|due| due.fault == *fault)?.aimed.as_ref()
     }
 
     /// Those that only an errand can end.
@@ -263,7 +258,7 @@ impl World {
             match step {
                 Step::Fault(action) => {
                     let fault = Fault { at_ns: now_ns, action, overlap: None, ..marks };
-                    let aimed = (hunt.stage == Stage::Hitting).then(|| idle(&hunt.fault));
+                    let aimed = (hunt.stage == Stage::Hitting).then(|| hunt.fault.clone());
                     self.aiming.due.push_back(Due { fault, source, aimed });
                 }
                 Step::Errand { member, command, what } => {

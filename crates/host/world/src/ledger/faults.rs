@@ -1,9 +1,6 @@
 //! An entry for each fault that has come due, which only evidence meets.
 
-use super::{
-    super::{aiming::idle, life::Author},
-    Need, Waiver, World, cause_of, debt,
-};
+use super::{super::life::Author, Need, Waiver, World, cause_of, debt};
 use lockstep_device::{Delay, DiskRequest, NEVER, names::LookupFlaw, service::Doubt};
 use lockstep_episode::{Action, Fault, Shutdown, Signal, units::format_duration};
 use lockstep_record::{
@@ -43,9 +40,9 @@ pub struct Ledger {
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
     fault: Fault,
-    /// What the record lists while it has done nothing, if that is an aimed fault.
+    /// The aimed fault that it carries out.
     #[serde(default)]
-    aimed: Option<IdleFault>,
+    aimed: Option<Box<Fault>>,
     /// Who asked for it, or who had taken its member down.
     by: Author,
     waiver: Option<Waiver>,
@@ -58,9 +55,19 @@ struct Entry {
 
 const DID_NOTHING: &str = "did nothing, since";
 
+/// What a record lists if this fault does nothing.
+fn idle(Fault { at_ns, action, .. }: &Fault) -> IdleFault {
+    IdleFault { at_ns: *at_ns, action: action.name().to_owned() }
+}
+
 impl Entry {
+    /// The fault as the lineage has it.
+    fn as_asked(&self) -> &Fault {
+        self.aimed.as_deref().unwrap_or(&self.fault)
+    }
+
     fn as_idle(&self) -> IdleFault {
-        self.aimed.clone().unwrap_or_else(|| idle(&self.fault))
+        idle(self.as_asked())
     }
 
     fn is_of(&self, member: u16) -> bool {
@@ -170,7 +177,7 @@ impl World {
         let needs = needs.iter().map(|need| (*need, None)).collect();
         let mut entry = Entry {
             fault: fault.clone(),
-            aimed: self.aiming.caller_of(fault),
+            aimed: self.aiming.caller_of(fault).cloned().map(Box::new),
             by,
             waiver,
             needs,
@@ -228,7 +235,7 @@ impl World {
     fn note_idle(&mut self, fault @ Fault { at_ns, action, .. }: &Fault, why: &str) {
         if let Some(member) = self.keeper(action).map(|slot| &mut self.members[slot]) {
             member.add_notice(*at_ns, &format!("`{}` {DID_NOTHING} {why}", action.to_line(&self.plan.names)));
-            member.count_idle_fault(self.aiming.caller_of(fault).unwrap_or_else(|| idle(fault)));
+            member.count_idle_fault(idle(self.aiming.caller_of(fault).unwrap_or(fault)));
         }
     }
 
@@ -487,7 +494,7 @@ impl World {
         let is_due = |it: &&Entry| {
             it.miss.is_some()
                 || it.ended_ns.is_some()
-                || it.by == Author::Caller && self.lineage.is_since_fork(&it.fault)
+                || it.by == Author::Caller && self.lineage.is_since_fork(it.as_asked())
         };
         self.ledger.entries.iter().filter(is_due).filter_map(|entry| self.debt_of(entry))
     }

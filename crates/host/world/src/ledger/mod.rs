@@ -116,7 +116,8 @@ impl World {
         let evidence = self.evidence();
         let may_be_met = |needed: &Evidence| evidence.contains(needed) || self.plan.is_spread();
         let stands = |debt: &Claim| debt.done_ns[1] >= now_ns && !debt.unless.as_ref().is_some_and(may_be_met);
-        let debts = self.debts_of_members().chain(self.debts_of_faults_so_far());
+        let debts =
+            self.debts_of_members().chain(self.debts_of_faults_so_far()).chain(self.debts_of_aiming_so_far(now_ns));
         let missed = debts.filter(|debt| debt.cause == Cause::MissedFault && stands(debt));
         missed.map(|debt| (debt.done_ns[0], debt.reason)).collect()
     }
