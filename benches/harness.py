@@ -17,8 +17,11 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 GUESTS = REPOSITORY / "benches/guests"
 # What `examples/kubernetes/build.sh` makes.
 EXAMPLES_IMAGES = f"--images={REPOSITORY}/examples/kubernetes/build/images"
-# The cluster of `examples/kubernetes/control-planes.toml`, with a test that passes as it starts.
-BOOT_ONLY = "limit = '15m'\n[kubernetes]\ncontrol_planes = 3\nworkers = 2\n[test]\ncommand = ['true']\n"
+# The sizes and the 120 s of `control-planes.toml` at 0ff946fc, so that figures compare. The test starts at 90 s.
+BOOT_ONLY = """limit = '15m'
+kubernetes = { control_planes = 3, workers = 2, worker_cpus = 1, worker_memory = '1GiB' }
+test.command = ['sleep', '30']
+"""
 NODE_IMAGES = "lockstep/kubernetes/images"
 
 
