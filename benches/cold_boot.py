@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times a command that runs the first 120 s of three control planes and two workers from cold, on one core and on several."""
+"""Times the first 120 s of three control planes and two workers from cold, on one core and on several."""
 
 import json
 import os
