@@ -267,6 +267,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Second readings of the tests of stages](second-readings-of-stages.md)
 - [Second readings of the tests of large clusters](second-readings-of-large-clusters.md)
 - [Second readings of the tests of aimed faults](second-readings-of-aimed-faults.md)
+- [Second readings of the tests of read-only mounts and files' times](second-readings-of-mounts-and-times.md)
 - [Second readings of the later testers' changes](second-readings-of-the-later-testers.md)
 - [How the outside check knows that a branch is untried](untried-in-the-check.md)
 - [Tests on a starved machine](tests-on-a-starved-machine.md)

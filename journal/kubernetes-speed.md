@@ -68,7 +68,27 @@ The seeds give the same shapes, kinds, victims, counts and cluster times of faul
 | a failed episode | ends | also collects pods' logs and objects, in a fork |
 | before the clock starts | programs and images are installed and unpacked under `/usr/local` | the nodes' image is built, and is packed and unpacked on the clock |
 
-Until this work the table's suite also had workers of two CPUs and 4 GiB, for one and 1 GiB.
+### An audit of the comparison
+
+A second reader wrote both suites' 96 files for the seeds 1, 13 and 41, and compared them key by key. Shapes, settings, victims, faults and their cluster times, and the end at 540 s are equal, and so are the drivers' checks and the nodes' CPUs and memory.
+Neither cluster changes a timer of Kubernetes. The table's suite does less in these ways:
+
+| less | size | why it stays |
+|---|---|---|
+| A third of the episodes, those with five workers, have no HAProxy. With the scripts it carried all traffic to the API server, and checked it every 2 s | 2 to 3% of such an episode, and so under 1% of the suite. That is one pair of runs of the scripts on one core, with 51.2 and 49.8 busy seconds | The table has a balancer only for several control planes |
+| The sixth with no branch start their work 30 to 40 s later | Not measured. It is the pods' cost for about 1% of the suite's cluster time | A test cannot start before 60 or 90 s |
+| That sixth shares a boot, where each had its own | Most of the 13% above | It is what the table is for. It is less work, and no faster engine |
+| kubeadm skips its preflight checks, and uploads no certificates | Not measured apart | The first is as in kind |
+| Nodes import no archives of images, and make no volumes beforehand. No `kubectl` polls for readiness | In the boot's profile above | It is the table's own way to boot |
+| CoreDNS is restarted at most as often, and has kubeadm's cache, which the scripts' had not | Not measured | The same |
+| The kubelet's collection of images is off | Not measured. It ran every five minutes, and found nothing to do | The cluster's own images could not be pulled again |
+
+It does more in these: the registry, a `lockstep-node` with its watches on each node, graceful shutdown's D-Bus, packing the image on the clock, and a fork for each failure's evidence.
+So a ratio of the two suites is one of two products on the same scenarios. Allow about 1% for the first two rows, and do not read it as the engine's gain.
+
+**The suite of aad84e86 is no baseline for this one.** Its workers had two CPUs and 4 GiB, each test waited for its start by itself, and it sent the shell's Python along. A ratio against it would count those edits of the benchmark as gains.
+
+**`cold_boot.py` was not a fair comparison, and now is.** At 0ff946fc it ran 120 s of cluster time, and with the table only 90 s, with larger workers. It has the 120 s and the earlier sizes again. No figure in this file came from it.
 
 ## Large clusters
 
@@ -104,3 +124,24 @@ The first two taints come at the normal rate, since nodes turn unready over 10 s
 | RSA keys that are made once | Public-key cryptography is 8% of a boot, but most of those keys are made by the kubelets and the control plane for themselves. Giving them ours would not be stock. |
 | Each image stored once for all nodes | Not built. The suite pulls none. A node now drops the packed layers, as kind's does, which was not measured. |
 | `kubectl` and `helm` only once in a result | Not built. It would save 125 of 380 MB. |
+
+## What a tester found
+
+Each case ran once, as a branch of one of two clusters with `keys = "ecdsa"`. One had three control planes.
+
+| case | result |
+|---|---|
+| A cluster's first policy comes 0, 0.3 or 0.8 s after four pods, and four more follow it | Held. No later pod got a packet out, nor did those of a node that then lost power. The earlier ones were shut by their third try, and a pod that it did not select stayed open |
+| A first policy names peers on another node, is deleted and made again, and a label changes | Held, each within 0.5 s |
+| kubeadm is killed as a node joins, which has `readOnly` mounts in `/etc/kubernetes`, its `pki` and `/var/lib/kubelet` | Held. It joined, and the files were there and refused writes |
+| A worker is wiped while the first control plane is off | Held. It joined, enforced the policy, and had its `readOnly` mount |
+| A power loss at three times from 0 to 7 s after a pull | Held. The image's file had its checksum |
+| A step with `inputs = []` | It ran, and did not see the test's files |
+| The summary's hint, for three episodes that took 48 s | It said that two boots could be saved. With a `start`, they took one |
+| Three episodes of the suite | They lasted 540 to 541 s, and their faults came within 0.2 s of their times |
+| A rule of `make` that depends on a folder | **A false pass,** also without Kubernetes. It is a known issue. Uploads leave folders' times out so that an editor's scratch file costs no kept run. Dating all folders as newest would only move the stale file to rules whose target is a folder |
+| The first policy comes 0.2 s after a control plane loses power | **The test hung** in its `kubectl exec`, so this policy's enforcement was not checked. It is a known issue, as below |
+
+A replay of that hang showed one more connection from clients in HAProxy than it had to servers. With `on-marked-down shutdown-sessions`, HAProxy 3.0.11 never closes a client whose server it is still connecting to as it marks that server down.
+The same program did so on Linux, with no guest. `timeout tunnel` with a short `timeout client`, `client-fin`, `server-fin`, `timeout queue` and `abortonclose` did not end it.
+Without `shutdown-sessions` that client is served, but those that were connected to the lost server hang. A shorter `timeout connect` would only narrow the window, so the settings stay.
