@@ -5,6 +5,10 @@ case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 command -v "$LOCKSTEP_BIN" > /dev/null || { echo "it needs LOCKSTEP_BIN"; exit 2; }
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2
 trap 'cd /; chmod -R u+w "$work"; rm -rf "$work"' EXIT
+# The nodes' image takes minutes to build, so this shares the user's.
+export XDG_CACHE_HOME="$work/cache" XDG_STATE_HOME="$work/state"
+images=lockstep/kubernetes/images
+mkdir -p ~/.cache/$images cache/${images%/*} && ln -s ~/.cache/$images cache/$images || exit 2
 mkdir project && cd project || exit 2
 cat > e.toml <<'END'
 kubernetes.control_planes = 3
