@@ -49,6 +49,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [backup-that-is-run-again-hides-a-missing-result](backup-that-is-run-again-hides-a-missing-result.md) | A backup that was run again hid a missing result | mended |
 | [backup-under-a-late-mount-takes-results](backup-under-a-late-mount-takes-results.md) | A backup beneath a late mount took results | mended |
 | [backup-under-a-replaced-whole-disk-takes-results](backup-under-a-replaced-whole-disk-takes-results.md) | A backup beneath a replaced whole disk took results | mended |
+| [balancer-leaves-a-new-connection-hanging](balancer-leaves-a-new-connection-hanging.md) | `kubectl exec` can hang after a control plane is lost | open |
 | [bare-mount-point-with-the-home-on-it-is-a-new-farm](bare-mount-point-with-the-home-on-it-is-a-new-farm.md) | A bare mount point was a new farm if the home was on it, or by another name | mended |
 | [bare-wait-on-a-silent-only-host-takes-ten-minutes](bare-wait-on-a-silent-only-host-takes-ten-minutes.md) | A bare request heard of a stalled only host after ten minutes | mended |
 | [batch-on-a-bare-mount-point-is-lost](batch-on-a-bare-mount-point-is-lost.md) | A batch that was accepted on a bare mount point was lost | mended |
@@ -492,6 +493,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [inotify-misses-a-write-that-keeps-its-time](inotify-misses-a-write-that-keeps-its-time.md) | `inotify` missed a write that kept its time | mended |
 | [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | mended |
 | [aimed-fault-that-meets-no-request-counts-as-tried](aimed-fault-that-meets-no-request-counts-as-tried.md) | A sweep passed though one kind of its aimed faults had never acted | mended |
+| [make-does-not-see-a-folders-time](make-does-not-see-a-folders-time.md) | `make` does not see a folder's time | open |
 | [make-kept-a-stale-file-in-a-step](make-kept-a-stale-file-in-a-step.md) | An install step's `make` kept a stale file | mended |
 | [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | mended |
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
