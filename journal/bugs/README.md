@@ -1436,3 +1436,4 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [zeroing-on-full-disk-gives-up-blocks](zeroing-on-full-disk-gives-up-blocks.md) | A refused `FALLOC_FL_ZERO_RANGE` gave up the file's blocks | mended |
 | [zombie-keeps-its-mount-busy](zombie-keeps-its-mount-busy.md) | A zombie kept its mounts busy | mended |
 | [zones-fault-is-owed-for-a-member-that-is-down](zones-fault-is-owed-for-a-member-that-is-down.md) | A zone's fault was owed for a member that was down already | mended |
+| [fault-beneath-a-stall-counts-as-having-acted](fault-beneath-a-stall-counts-as-having-acted.md) | A key beside a stall counted as having acted | mended |

@@ -83,7 +83,7 @@ impl Entry {
     }
 
     fn awaits_requests(&self) -> bool {
-        matches!(self.needs[..], [(Need::Request(_) | Need::Lookup(_), _), ..])
+        matches!(self.needs[..], [(Need::Request(_) | Need::Unstalled(_) | Need::Lookup(_), _), ..])
     }
 
     fn awaits_requests_for(&self, member: u16, path: Option<&str>) -> bool {

@@ -23,6 +23,8 @@ pub enum Need {
     End(Delay),
     /// The answer to a lookup has been changed in this way.
     Lookup(LookupFlaw),
+    /// Nothing satisfies it. This key acts on requests that the disk serves, and the same fault stalls them all.
+    Unstalled(DiskKey),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +55,11 @@ impl Need {
             (Stall, stall),
             (ReadOnly, read_only),
         ];
-        keys.into_iter().filter_map(|(key, is_set)| is_set.then_some(Self::Request(key))).collect()
+        let need = |key| match key {
+            Flush | Fail | Read | Write | FailReads if stall => Self::Unstalled(key),
+            _ => Self::Request(key),
+        };
+        keys.into_iter().filter_map(|(key, is_set)| is_set.then(|| need(key))).collect()
     }
 
     pub fn of_lookup(&Lookup { member: _, delay_ns, error, stale }: &Lookup) -> Vec<Self> {
@@ -84,7 +90,7 @@ impl Need {
     /// Records store it.
     pub(super) fn name(self) -> String {
         match self {
-            Self::Request(key) => lockstep_api::word(key),
+            Self::Request(key) | Self::Unstalled(key) => lockstep_api::word(key),
             Self::Packet => lockstep_record::UnmetNeed::PACKET.to_owned(),
             Self::End(delay) => format!("{delay:?}").to_lowercase(),
             Self::Lookup(flaw) => format!("{flaw:?}").to_lowercase(),
@@ -122,6 +128,12 @@ impl Need {
             Self::End(Delay::Thaw) => "was never delivered, since the member stayed frozen: thaw it".to_owned(),
             Self::Stop | Self::PowerOff => {
                 format!("had not ended its {} by the verdict: lower its `grace`, make the run longer", action.name())
+            }
+            Self::Unstalled(key) => {
+                let key = lockstep_api::word(key);
+                format!(
+                    "did nothing with its `{key}`, since a stalled disk serves no request: give `stall` a fault of its own"
+                )
             }
             Self::Request(key) => {
                 let cache = if self.is_met_by(DiskRequest::Read) { "; what is cached is not read from it" } else { "" };

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A request that a `stall` holds counts for the other keys of the same disk or path, so a run can pass though `fail` made no write fail.
+# A request that a `stall` holds must not count for the other keys of the same disk or path.
 # CONTROL=1 leaves the stall out.
 # Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
