@@ -135,6 +135,8 @@ def run_and_replay(scratch: Scratch, files: list[Path], args: Namespace) -> Coun
         raise SystemExit(f"{files[0]} gave no report")
     for name, run in runs.items():
         counts.update({"runs": 1, "did not pass": run["outcome"] != "pass"})
+        if run["outcome"] != "pass":
+            print(f"{name} did not pass: {run['reason']}", flush=True)
         if run["not_replayable"]:
             counts["not replayable"] += 1
             print(f"{name} is not replayable: {run['not_replayable']} ({run['reason']})", flush=True)
