@@ -384,6 +384,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [forked-child-hangs-as-it-leaves-a-forward-block](forked-child-hangs-as-it-leaves-a-forward-block.md) | A forked child hung as it left a `forward` block | mended |
 | [forked-workers-stall-a-member-in-real-time](forked-workers-stall-a-member-in-real-time.md) | A member with forked workers nearly hung in real time | mended |
 | [forks-cannot-leave-a-host-that-is-short-of-memory](forks-cannot-leave-a-host-that-is-short-of-memory.md) | Forks could not leave a host that was short of memory | mended |
+| [forks-copy-the-zeroes-of-huge-pages](forks-copy-the-zeroes-of-huge-pages.md) | Each fork took 2 MiB more for each busy member | mended |
 | [forks-of-pytest-ran-other-parameters](forks-of-pytest-ran-other-parameters.md) | Forks of pytest ran other parameters than their names said | mended |
 | [forward-block-ends-well-on-a-cleaned-member](forward-block-ends-well-on-a-cleaned-member.md) | A `forward` block ended well on a cleaned member | mended |
 | [forward-block-leaves-the-cluster-running](forward-block-leaves-the-cluster-running.md) | A Python `forward` block left its cluster running for seconds | mended |

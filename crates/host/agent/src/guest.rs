@@ -224,7 +224,7 @@ impl Guest {
         cancelled: &AtomicBool,
     ) -> Result<io::Result<Self>, Trouble> {
         let prepare = || {
-            let (memory, store) = (self.memory.copy()?, self.store.copy()?);
+            let (memory, store) = (self.memory.copy_unpadded()?, self.store.copy()?);
             let device = Mapped::new(&memory)?;
             let processes = self.processes.fork(&memory, &store, warp_page, Some(core), self.process_count)?;
             io::Result::Ok(Self { processes, memory, store, device, status: Vec::new(), ..*self })

@@ -109,7 +109,7 @@ pub fn release_freed_memory() {
 /// Gives an empty memory file at least so many zeroes, in huge pages where the host has them. A process maps and unmaps
 /// the parts of those three times as fast as small pages.
 pub fn fill_with_huge_pages(file: &File, least_bytes: usize) -> io::Result<()> {
-    const HUGE_BYTES: usize = 2 << 20;
+    const HUGE_BYTES: usize = crate::memory::HUGE_PAGE_BYTES as usize;
     let bytes = least_bytes.next_multiple_of(HUGE_BYTES);
     // The host joins only blocks that have a page.
     (HUGE_BYTES..=bytes).step_by(HUGE_BYTES).try_for_each(|end| file.write_all_at(&[0], end as u64 - 1))?;
