@@ -95,3 +95,30 @@ A gain of 1.2 needs 17 of the small episode's 47 points that are not its program
 - **Switches are 6.5 points.** A trace of 52,000 showed no large class that could go. The commonest, at a quarter, were two processes of one member that take turns for their timers. One switch by a futex costs 4 to 5 µs here in a program that does nothing else.
 - **The kernel's 18 points are some 150 places of 0.05 to 0.3 each.** They are loads that miss the second cache, which has 1 MB, while about 60 processes take turns.
 - **The clocks' 2 points** are how a long lap learns that it lost its core, or copied pages. Reading them less often would change what guests are charged.
+
+## What a tester found
+
+A tester who wrote none of it checked this work together with [the work on guards](fewer-guards.md), on four crowded cores.
+
+**All 1,630 replays were exact.** Of those, 621 were by a release build of 930d0317, and 1,009 by debug builds that have 5cf656fa too. A branch counts as a run.
+
+| runs | replays |
+|---|---|
+| `checks/busy_replays.py`, from the seeds 7310000 and 7320000 | 529 |
+| the loops of `benches/replay.py` | 566 |
+| the check's programs in episodes of two branches, 262 of them with `cores = 2` | 510 |
+| the same programs, saved and started again | 23 |
+| a Kubernetes cluster of two nodes | 2 |
+
+For 352 of the branches, either the run or the replay had a seccomp filter that refused the new `prctl`, as an old host does. So had the replay of one Kubernetes run.
+
+- **One bug:** [forks copied the zeroes of huge pages](bugs/forks-copy-the-zeroes-of-huge-pages.md). A member that has computed for 50 ms still takes 2 MiB by itself: a hundred small ones have 210 MiB of memory files, and had 24.
+- **Kills for memory came at the same sizes as at aad84e86,** with huge pages and without. The cases were private, populated and shared memory, a file in memory, a lowered limit, a move to a smaller group, and a bystander. So did those for pipes and sockets, with huge pages.
+- **A mapped file's 2 MiB are not new.** On this host aad84e86 showed the same 63 MiB of `RssFile` for 48 loads from an aligned mapping. No kill and no `memory.current` moved.
+- **Linux 6.1 under QEMU** ran a threaded program, forked it and replayed it, with huge pages off for its guests. QEMU needs `-cpu max,-smap`, or the kernel's `iretq` faults there. No recording went between that host and this one.
+- **`benches/races.py` gave like rates** in ten runs of each case, and every time-out held. The large Python case had 137 races against 237 before 5cf656fa, and 413 against 425 in 14 runs after it.
+- **Runs of `benches/replay.py` that do not pass** have a random fault that did nothing, such as a freeze of a frozen member. Three of 106 did so at aad84e86. The script now names them.
+- **One more generated program never ended,** so it had no replay (seed 7310074, under ThreadSanitizer). It does that in 3 of 16 runs at aad84e86 too, and did in none of 25 on Linux.
+  Its trace shows two nested calls of `sigprocmask` that save the old mask in one place, which leaves all signals blocked. We infer a race in the sanitizer. The check has no limit, and so waits for ever.
+
+No test covers the skipped visit to a group's limits by itself, and nobody has counted races in a heap that is filled late.
