@@ -59,7 +59,7 @@ impl Need {
             Flush | Fail | Read | Write | FailReads if stall => Self::Unstalled(key),
             _ => Self::Request(key),
         };
-        keys.into_iter().filter_map(|(key, is_set)| is_set.then(|| need(key))).collect()
+        keys.into_iter().filter_map(|(key, is_set)| is_set.then_some(key)).map(need).collect()
     }
 
     pub fn of_lookup(&Lookup { member: _, delay_ns, error, stale }: &Lookup) -> Vec<Self> {
