@@ -269,6 +269,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Second readings of the tests of aimed faults](second-readings-of-aimed-faults.md)
 - [Second readings of the tests of read-only mounts and files' times](second-readings-of-mounts-and-times.md)
 - [Second readings of the later testers' changes](second-readings-of-the-later-testers.md)
+- [Second readings of the work on speed and on new faults](second-readings-of-speed-and-faults.md)
 - [How the outside check knows that a branch is untried](untried-in-the-check.md)
 - [Tests on a starved machine](tests-on-a-starved-machine.md)
 - [The tests that went with etcd](tests-that-went-with-etcd.md)
