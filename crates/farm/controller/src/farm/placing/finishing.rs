@@ -99,7 +99,9 @@ impl Farm {
             let others = self.clusters.on(name).filter(|(_, it)| it.batch() != Some(batch) || it.parts.len() > 1);
             let busy = others.filter(|(_, it)| !it.is_paused()).filter_map(|(_, it)| it.part_on(name)?.load.busy_cores);
             let cores = host.record.agent.cores.checked_sub(busy.sum::<f64>().round() as usize)?;
-            (host.is_open() && cores > 0).then(|| Place {
+            // The plan fills a host's memory by estimates, and a client's cluster cannot run again if they are wrong.
+            let has_clients = self.clusters.on(name).any(|(_, it)| it.batch().is_none());
+            (host.is_open() && cores > 0 && !has_clients).then(|| Place {
                 name,
                 host,
                 clusters: own.remove(name).unwrap_or_default(),
@@ -187,7 +189,7 @@ fn relieve(leader: &Arc<Leader>, farm: &mut Farm, id: ClusterId, target: &str) {
     // A save takes as much memory again. A moved cluster shares none with its trunk, so it is larger than it was.
     let arriving = || clusters.iter().filter(|(_, it)| it.moves.targets.iter().any(|host| host == target)).count();
     if leaving < MOVES_AT_ONCE
-        && old.load.available_memory_bytes >= 4 * demand.memory_bytes
+        && old.load.available_memory_bytes >= 4 * demand.memory_bytes * (leaving as u64 + 1)
         && can_spare(clusters, new, 2 * demand.memory_bytes * (arriving() as u64 + 1))
         && (&new.record.agent.build, new.load.cpu_kind) == (&old.record.agent.build, old.load.cpu_kind)
         && !evidence.starved.contains_key(target)
