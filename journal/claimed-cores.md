@@ -34,6 +34,9 @@ That was one run, of the build in which members sleep.
 **Claimed cores must really be free.** Each hand-off to a crowded core can wait for a neighbour's whole slice, so six such cores were three times slower than one.
 We guessed that the watcher's yields were to blame, and let members sleep while their lane was losing time (27e3dc89, then reverted). That was no better, so a sleeper seems to wait for the slice too. We did not trace it.
 
+On 32 quiet cores, one run of `large_clusters.py serf --members 500 --finish` at 860a8ce1 passed, in 4.9 GiB. A cluster second took 1.17 real seconds in the first 10 s of joining, and 0.13 in calm.
+After a third were lost it took 0.44 for the first second, then 0.38, 0.23 and 0.15. A warp's pause was 590 µs at p99, and 40 ms at worst.
+
 ## What guests see
 
 The tests of time, timers, short work, preemption, CPUs, orders, pauses, forks and moves ran with `LOCKSTEP_CLAIM_CORES=2`, on two crowded cores. 123 passed, and none failed a check.

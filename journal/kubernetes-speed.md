@@ -113,6 +113,10 @@ Seventy nodes joined in 15 s of cluster time with no retry, and an earlier trial
 
 The first two taints come at the normal rate, since nodes turn unready over 10 s and the zone is not yet known to be in trouble.
 
+**At full size the example does not finish.** One run of `hundred-nodes.toml` at 860a8ce1 had one branch and 24 cores, with other work on the machine's other eight. It reached its fork after about seven minutes, against a target of five.
+The fork then failed: "the host refused to start more processes". We infer that the cluster and its copy, at about 4,100 processes each, pass the sandbox's cap of 8,192.
+The second attempt had come to 103 s of cluster time in 346 s when it was stopped, with its pods applied at 60 s. The machine's memory in use peaked at 27 GiB.
+
 ## What was not done, or failed
 
 | idea | result |
@@ -145,3 +149,20 @@ Each case ran once, as a branch of one of two clusters with `keys = "ecdsa"`. On
 A replay of that hang showed one more connection from clients in HAProxy than it had to servers. With `on-marked-down shutdown-sessions`, HAProxy 3.0.11 never closes a client whose server it is still connecting to as it marks that server down.
 The same program did so on Linux, with no guest. `timeout tunnel` with a short `timeout client`, `client-fin`, `server-fin`, `timeout queue` and `abortonclose` did not end it.
 Without `shutdown-sessions` that client is served, but those that were connected to the lost server hang. A shorter `timeout connect` would only narrow the window, so the settings stay.
+
+## The whole suite, on a quiet machine
+
+`suite.py --seed 83` ran its 96 files from cold on a VM with 32 vCPUs of an EPYC, with 0ff946fc and 606b7d21 in turn. Every verdict was right, and no attempt was lost.
+The third turn of the new build ran out of time, so it has **two runs and not three.** The first run of 0ff946fc waited 240 s for its host's CPUs, and the others at most 12 s.
+
+| episodes an hour | first | second | third | the episodes' own seconds | cores busy |
+|---|---|---|---|---|---|
+| 0ff946fc | 832 | 1,035 | 1,092 | 12,331, 10,101, 9,465 | 93 to 94% |
+| 606b7d21, on the same files | 1,131 | 1,222 | | 9,157, 8,109 | 90 to 94% |
+| 606b7d21, with `[kubernetes]` | 1,090 | 1,069 | | 7,849, 7,742 | 75 to 78% |
+
+**Both targets are missed.** On the same files the gain is 1.04 to 1.18 over the two undisturbed runs, against 1.2. The machine grew faster throughout, so that is not proven.
+With `[kubernetes]` there is no gain, against 1.6, though the episodes take a fifth less time of their own.
+
+Its runs took 317 and 323 s, where their work is 245 s on 32 cores. The cores were 3 to 54% busy for the first 40 s, while the command packed and four boots ran. They were under 30% busy for the last 40 to 60 s.
+So the next gain is in those two ends. A boot could use the idle cores, and the last episodes could start earlier. Even with no idle core it would be about 1,400 an hour.

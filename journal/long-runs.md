@@ -47,6 +47,13 @@ The tester was a model that wrote none of this. It ran real agents with a checkp
 Reading found two holes, which are mended: [a sick first host](bugs/resumed-run-hides-its-sick-first-host.md), and [another team's checkpoints](bugs/replay-starts-from-another-teams-checkpoint.md).
 An audit of a resumed run was only read. It replays from the boot, and can close a host only for that host's own replays.
 
+## A trial
+
+`benches/week.py` ran with a release build of 930d0317 on a crowded machine, at about 600 s for each day. Its host was killed at day 3.5, and 7 s later the next attempt was going on from day 3.28.
+It was stopped after day 4.5 for lack of time, so **no week has been finished or replayed.** With `--days 0.04` and a checkpoint every 10 s, three moments were reached in 4 to 13 s, and the replay had the run's digest.
+
+The agent's memory is not flat. It was 109 MiB after one day, 172 after two, and then grew by about 28 MiB a day.
+
 ## What is left
 
 | what | why |
