@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are of
-their day, and [the performance page](../docs/performance.md) has the current ones.
+their day, and [the performance page](../docs/reference/performance.md) has the current ones.
 
 [`bugs/`](bugs/README.md) has one file for each bug that a tester found.
 

@@ -80,4 +80,4 @@ waiting for a core counts as use, so a slow or crowded machine gets less.
 - Agents on one machine share its cores and memory. `--cores` sets how many cores may be kept busy.
 - `lockstep start` does not queue. It ignores CPU, and fails at once if no host has the memory. Up to eight hosts may refuse it in turn. Once it runs it has no second attempt, so its caps
   spread it, unless a batch has shown that its kind fits one host.
-- `lockstep drain HOST`, or SIGTERM to its agent, [moves its clusters](../docs/snapshots.md#moving-clusters-off-a-host) and drops its kept trunks. After `drain` it stays drained however long it is off.
+- `lockstep drain HOST`, or SIGTERM to its agent, [moves its clusters](../docs/how-to/snapshots.md#moving-clusters-off-a-host) and drops its kept trunks. After `drain` it stays drained however long it is off.

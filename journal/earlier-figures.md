@@ -1,7 +1,7 @@
 # Figures of earlier builds
 
 This was the performance page at 159198b6, when it had grown to figures from a dozen builds. [The last table](#which-builds) has each one's commit.
-[The page](../docs/performance.md) now has one set, from one commit.
+[The page](../docs/reference/performance.md) now has one set, from one commit.
 
 Figures are for release builds, on cloud VMs with AMD EPYC processors: *the large VM* has 32 vCPUs, and *the small VMs* have 8. Their speeds drift
 by up to a factor of two. [The suite](#a-suite-from-cold) and [the first table for one core](#one-core) are the latest. Unless [the last table](#which-builds) says otherwise, **every other figure is from before
@@ -71,7 +71,7 @@ loses 9 to 17% (`computing.py`). [Splits](../docs/internals/time.md#short-bursts
 
 ## Booting once
 
-Episodes that share a prefix start from [a kept trunk](../docs/fork.md#kept-trunks). These gains are apart from those above, and need such a prefix.
+Episodes that share a prefix start from [a kept trunk](../docs/how-to/fork.md#kept-trunks). These gains are apart from those above, and need such a prefix.
 
 **After an edit of its driver,** the kubeadm episode, with its `date` set, takes 19 s on a farm that stays up, where its first run took 129 s. With a driver that exits at once, the whole
 command takes 0.43 s (0.38 to 0.48 in five edits), so the driver starts sooner than that. Both were on the large VM under load.

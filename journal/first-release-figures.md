@@ -1,6 +1,6 @@
 # Figures for 3e5d2b2
 
-These runs were made for the first release, whose clock followed the host's. [The manual](../docs/performance.md) has the current ones.
+These runs were made for the first release, whose clock followed the host's. [The manual](../docs/reference/performance.md) has the current ones.
 
 ## Against Shadow
 

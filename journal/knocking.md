@@ -31,6 +31,6 @@ A knock never shortens a lease, so a farm whose controllers cannot reach its age
 
 | what happens | what the farm does |
 |---|---|
-| The leader hears no host and no caller. | It may be the one that is cut off, so for up to ten minutes it fences no host and ends no [owner's](../docs/api.md#owners) lease. Both go on within 5 s of a request. Commands and the Python client are heard while they wait, and so is any open request under `up`, or once a host has hung up. Otherwise one about a cluster gets 503 after 8 s, so that it is sent again. |
+| The leader hears no host and no caller. | It may be the one that is cut off, so for up to ten minutes it fences no host and ends no [owner's](../docs/reference/api.md#owners) lease. Both go on within 5 s of a request. Commands and the Python client are heard while they wait, and so is any open request under `up`, or once a host has hung up. Otherwise one about a cluster gets 503 after 8 s, so that it is sent again. |
 | Two or more hosts fall silent together, and none is left. | That may be a cut, whoever else is heard. So for up to ten minutes no host that has a caller's cluster is fenced, and no cluster's lease ends. Hosts that have hung up do not count, and one whose name a new agent asks for, as after a reboot, has only its 10 s. |
 | A host is lost while no other is heard. | Its callers' clusters go on if it comes back with them. They fail after other hosts have been back for 5 s, or after ten minutes. A request about one fails it sooner, unless the agent answers the leader at its own address. If that is out of reach, only `wait` and orders do, `status` gets 409, and other reads 503. |

@@ -21,7 +21,7 @@ A part has one core, which it claims among all the agents of its machine. One of
 It wakes on the same core, and moves only if another part has that and some core is free.
 
 With `computing = "free"`, a part that has worked for 2 s without a rest also borrows cores that are idle and unclaimed, as many as its members' work can fill.
-A charged part never does: [charges](../docs/internals/time.md#computing-is-charged) are measured, so its verdict would depend on those cores. While any part of its agent is on its way to a [shared trunk](../docs/fork.md#shared-boots), only such parts do. The members that share a core are a *lane*.
+A charged part never does: [charges](../docs/internals/time.md#computing-is-charged) are measured, so its verdict would depend on those cores. While any part of its agent is on its way to a [shared trunk](../docs/how-to/fork.md#shared-boots), only such parts do. The members that share a core are a *lane*.
 
 A running member's due time stays in the window as its *promise*, and a member of another lane starts if it is due within one lookahead of the
 earliest promise. So nothing reaches it late, and a run is the same in any lanes. Only a member that runs alone makes a warp. One that holds up another lane

@@ -65,7 +65,7 @@ All in the tests' build, on three cores of a crowded machine, with every agent o
 | an agent's stop there, with 6 to 10 clusters | 3.4 s at the median, and 9.5 s at most |
 | the same with 4 stops and one repeat, at 83765b94 | 14 attempts lost, and 7 of the 8 callers failed |
 | the same at 159198b6 | 21 moves and no problem. A stop took 6.5 s at most |
-| a kill of the source, the target or the leader at each of 4 steps, spread or not | one cluster, or one failed, as [the manual](../docs/snapshots.md) says. It is a test. |
+| a kill of the source, the target or the leader at each of 4 steps, spread or not | one cluster, or one failed, as [the manual](../docs/how-to/snapshots.md) says. It is a test. |
 | 40 kills of the leader at random moments of drains, with 8 running clusters | 252 moves, and no cluster failed, doubled or skipped a line |
 | 150 paused clusters of two shells | drained in 11 s |
 | `kubernetes/pods.toml` at 140 s, whose boot took 57 s | moved twice, in 9.5 and 9.9 s, and then passed. Saved in 7.5 s as 93 MiB, and started from that in 3.6 s. |

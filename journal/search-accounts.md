@@ -3,7 +3,7 @@
 **Problem.** Three trials got exit code 0 from searches whose branches hung, were lost or could not be checked. `incomplete` counted as clean, lost runs were only
 a remark, and whatever still ran at the end of `--for` was dropped. That last is the worst, since a branch that hangs is the likeliest to be running then.
 
-**The choice** (17dac71, 824909c). Every branch that begins is heard of, and any without a verdict gives exit code 3. [The manual](../docs/search.md#what-became-of-each-branch)
+**The choice** (17dac71, 824909c). Every branch that begins is heard of, and any without a verdict gives exit code 3. [The manual](../docs/how-to/search.md#what-became-of-each-branch)
 has the rules. The alternatives were only argued, and none was built.
 
 | option | why not |

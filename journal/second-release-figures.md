@@ -1,6 +1,6 @@
 # Figures for 596ea74
 
-These runs compared that release with the first, 3e5d2b2. [The manual](../docs/performance.md) has the current figures, and [a later entry](earlier-figures.md) describes the machines and
+These runs compared that release with the first, 3e5d2b2. [The manual](../docs/reference/performance.md) has the current figures, and [a later entry](earlier-figures.md) describes the machines and
 the episodes. Its large VM is the one meant here, and "the VMs" are its small ones.
 
 ## One core

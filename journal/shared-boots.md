@@ -46,5 +46,5 @@ On a farm with idle hosts each still boots its own, as it did before.
 
 ## Which boots start first
 
-A batch starts first the [boots](../docs/fork.md#shared-boots) that others wait for, then the episodes that share nothing, and among equals those with the most `cpus`. If a boot ends before the others leave it, each of them boots by itself.
+A batch starts first the [boots](../docs/how-to/fork.md#shared-boots) that others wait for, then the episodes that share nothing, and among equals those with the most `cpus`. If a boot ends before the others leave it, each of them boots by itself.
 Sharing costs two forks for each episode. After 100 trunks in quick succession, a host shares only boots that take longer than their forks.

@@ -57,7 +57,7 @@ hosts lose a fifth more. With the whole 400 MB at 2,400 Mbit/s, 30 hosts lost 8.
 
 ## The shelf and the agents' caches
 
-A member's `files` and image go to the farm as [uploads](../docs/api.md), which are named by their contents. A file or subfolder of 8 MiB or more
+A member's `files` and image go to the farm as [uploads](../docs/reference/api.md), which are named by their contents. A file or subfolder of 8 MiB or more
 is an upload of its own, so an edit sends only the *piece* that it is in. A folder has at most 64 pieces, and each small file counts as 8 KiB.
 Results show each piece as an entry of `files`.
 

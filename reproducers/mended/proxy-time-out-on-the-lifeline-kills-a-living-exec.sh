@@ -1,5 +1,5 @@
 #!/bin/bash
-# Expects: "a slow reader slows the writer, for any time" (docs/fork.md, "Holds"), behind a proxy that cuts silent replies and leaves WebSockets alone.
+# Expects: "a slow reader slows the writer, for any time" (docs/how-to/fork.md, "Holds"), behind a proxy that cuts silent replies and leaves WebSockets alone.
 # This proxy cuts each lifeline as soon as its reply has begun. The reader waits until Linux probes the shut window seldom, which needs ss.
 LOCKSTEP_BIN=$(realpath "$(command -v "${LOCKSTEP_BIN:-lockstep}")") || exit 2
 unset LOCKSTEP_SERVER LOCKSTEP_TOKEN; T=$(mktemp -d); cd "$T" || exit 2; export XDG_CACHE_HOME=$T/cache
