@@ -89,8 +89,8 @@ def test_mended(script: Path, tmp_path: Path) -> None:
 
 
 def test_the_manual_lists_exactly_the_open_bugs() -> None:
-    page = (HERE.parent / "docs/known-issues.md").read_text()
-    listed = re.findall(r"^(.+) \(\[test\]\(\.\./reproducers/open/(.+)\)\)$", page, re.MULTILINE)
+    page = (HERE.parent / "docs/reference/known-issues.md").read_text()
+    listed = re.findall(r"^(.+) \(\[test\]\(\.\./\.\./reproducers/open/(.+)\)\)$", page, re.MULTILINE)
     assert sorted(listed) == sorted((known_issue(it), it.name) for it in scripts("open"))
 
 

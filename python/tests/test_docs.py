@@ -21,7 +21,9 @@ def blocks(page: str, language: str, containing: str) -> list[str]:
     return wanted
 
 
-EPISODES = [block for page in ["README.md", "docs/episodes.md"] for block in blocks(page, "toml", "verdict = true")]
+EPISODES = [
+    block for page in ["README.md", "docs/reference/episodes.md"] for block in blocks(page, "toml", "verdict = true")
+]
 
 
 @pytest.mark.parametrize("episode", EPISODES, ids=lambda text: text.split()[0])
@@ -31,34 +33,39 @@ def test_whole_episodes_pass(episode: str, tmp_path: Path) -> None:
 
 
 def test_the_walk_through_one_cluster(lockstep_farm: Farm) -> None:
-    (script,) = blocks("docs/commands.md", "sh", "lockstep fork")
+    (script,) = blocks("docs/reference/commands.md", "sh", "lockstep fork")
     env = os.environ | {"LOCKSTEP_SERVER": lockstep_farm.server, "LOCKSTEP_TOKEN": lockstep_farm.token}
     assert "paused at 50.0s" in subprocess.check_output(["sh", "-ec", script], cwd=ROOT, env=env, text=True)
 
 
 def test_the_walk_through_a_teams_token(lockstep_farm: Farm) -> None:
-    (script,) = blocks("docs/teams.md", "sh", "token revoke")
+    (script,) = blocks("docs/how-to/teams.md", "sh", "token revoke")
     env = os.environ | {"LOCKSTEP_SERVER": lockstep_farm.server, "LOCKSTEP_TOKEN": lockstep_farm.token}
     assert "storage  submit,read" in subprocess.check_output(["sh", "-ec", script], env=env, text=True)
 
 
 def test_the_pytest_example(pytester: pytest.Pytester) -> None:
     shutil.copy(ROOT / "python/tests/counter.toml", pytester.path)
-    pytester.makepyfile(*blocks("docs/python.md", "python", "import pytest"))
+    pytester.makepyfile(*blocks("docs/how-to/python.md", "python", "import pytest"))
     pytester.runpytest_subprocess().assert_outcomes(passed=2)
 
 
 def test_the_plain_python_example() -> None:
-    (script,) = blocks("docs/python.md", "python", "Farm.local()")
+    (script,) = blocks("docs/how-to/python.md", "python", "Farm.local()")
     assert subprocess.check_output([sys.executable, "-c", script], cwd=ROOT) == b"pass\n"
 
 
 def test_the_tutorial(tmp_path: Path) -> None:
-    (episode,), (client,) = blocks("docs/tutorial.md", "toml", "sweep"), blocks("docs/tutorial.md", "sh", "redis-cli")
+    (episode,), (client,) = (
+        blocks("docs/tutorials/first-failure.md", "toml", "sweep"),
+        blocks("docs/tutorials/first-failure.md", "sh", "redis-cli"),
+    )
     (tmp_path / "episode.toml").write_text("seed = 1\ndate = '2030-01-01T00:00:00Z'\ncomputing = 'free'\n" + episode)
     (tmp_path / "client.sh").write_text(client)
     commands = (
-        "".join(blocks("docs/tutorial.md", "sh", "lockstep ")).replace("--first", "--first --jobs 1").splitlines()
+        "".join(blocks("docs/tutorials/first-failure.md", "sh", "lockstep "))
+        .replace("--first", "--first --jobs 1")
+        .splitlines()
     )
     assert [subprocess.call(["sh", "-c", command], cwd=tmp_path) for command in commands] == [1, 1, 0, 1, 0]
     assert "fdatasync" in (tmp_path / "replays/episode.failure-1/server.strace").read_text()
