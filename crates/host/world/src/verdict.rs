@@ -1,4 +1,4 @@
-//! When the episode ends, and how. `docs/reference/episodes.md` has the rules as a table.
+//! When the episode ends, and how. `docs/reference/outcomes.md` has the rules as a table.
 
 use super::{Member, StopReason, World, life::Author};
 use lockstep_episode::units::format_duration;
