@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from tutorials import follow
 
 from lockstep import Farm
 
@@ -22,7 +23,9 @@ def blocks(page: str, language: str, containing: str) -> list[str]:
 
 
 EPISODES = [
-    block for page in ["README.md", "docs/reference/episodes.md"] for block in blocks(page, "toml", "verdict = true")
+    block
+    for page in ["README.md", "docs/reference/episodes.md", "docs/reference/faults.md"]
+    for block in blocks(page, "toml", "verdict = true")
 ]
 
 
@@ -56,19 +59,9 @@ def test_the_plain_python_example() -> None:
 
 
 def test_the_tutorial(tmp_path: Path) -> None:
-    (episode,), (client,) = (
-        blocks("docs/tutorials/first-failure.md", "toml", "sweep"),
-        blocks("docs/tutorials/first-failure.md", "sh", "redis-cli"),
-    )
-    (tmp_path / "episode.toml").write_text("seed = 1\ndate = '2030-01-01T00:00:00Z'\ncomputing = 'free'\n" + episode)
-    (tmp_path / "client.sh").write_text(client)
-    commands = (
-        "".join(blocks("docs/tutorials/first-failure.md", "sh", "lockstep "))
-        .replace("--first", "--first --jobs 1")
-        .splitlines()
-    )
-    assert [subprocess.call(["sh", "-c", command], cwd=tmp_path) for command in commands] == [1, 1, 0, 1, 0]
-    assert "fdatasync" in (tmp_path / "replays/episode.failure-1/server.strace").read_text()
+    lost = "the count went from"
+    expected = [(1, lost), (1, "episode.failure-1"), (0, lost), (1, lost), (0, "fdatasync"), (0, "after: 0 of")]
+    follow("first-failure.md", tmp_path, expected)
 
 
 def leads_somewhere(page: Path, link: str) -> bool:
