@@ -12,13 +12,13 @@ use std::{collections::BTreeSet, sync::Mutex};
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Farm")]
 pub struct Connection {
-    /// The farm's URL, or several controllers' with commas between them
+    /// The farm's URL, or the URLs of several controllers, separated by commas
     #[arg(long, env = "LOCKSTEP_SERVER", value_name = "URL")]
     server: Option<String>,
     /// The farm's token
     #[arg(long, env = "LOCKSTEP_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// Whose certificate to accept: the farm's own, or behind an Ingress that ends TLS, one that the system trusts
+    /// Which certificate to accept: the farm's own, or one that the system trusts (for an Ingress that terminates TLS)
     #[arg(long, env = "LOCKSTEP_TRUST", default_value = "farm", value_parser = ["farm", "system"])]
     trust: String,
 }

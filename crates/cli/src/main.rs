@@ -33,7 +33,7 @@ const EXIT_CODES: &str = "Exit codes: 0 passed, 1 an episode failed or timed out
 #[derive(Parser)]
 #[command(name = "lockstep", version, about, after_help = EXIT_CODES)]
 struct Cli {
-    /// Print JSON, a value a line
+    /// Print JSON, one value per line
     #[arg(long, global = true, display_order = 100)]
     json: bool,
     #[command(subcommand)]

@@ -44,13 +44,13 @@ pub enum Command {
     /// Move a host's clusters to other hosts, and give it nothing new
     Drain {
         host: String,
-        /// Give it work again, also if the farm has closed it
+        /// Give the host work again, even if the farm has closed it
         #[arg(long, conflicts_with_all = ["wait", "deadline"])]
         undo: bool,
         /// Return once it is empty. The exit code is 3 if a cluster failed at the deadline
         #[arg(long)]
         wait: bool,
-        /// Fail the clusters that are still on it after this much real time. A batch runs its own again
+        /// Fail the clusters that are still on it after this much real time. A batch runs such episodes again
         #[arg(long, value_name = "TIME", value_parser = parse_deadline)]
         deadline: Option<u32>,
         #[command(flatten)]
@@ -108,7 +108,7 @@ async fn await_empty(client: &Client, mut host: Host, printer: Printer) -> Resul
         }
         match now.state {
             HostState::Up | HostState::Closed => {
-                return Err(ErrorKind::Conflict.because("another order has undone the drain").into());
+                return Err(ErrorKind::Conflict.because("another request has undone the drain").into());
             }
             HostState::Lost if now.clusters > 0 => {
                 let Host { name, clusters, .. } = now;

@@ -35,7 +35,7 @@ pub enum Command {
 pub enum TokenCommand {
     /// Print a new token. The farm cannot show it again
     Create {
-        /// A team exists from its first token
+        /// The token's team. Creating a team's first token creates the team
         #[arg(long, value_name = "NAME")]
         team: Team,
         /// Any of submit, read, exec (also forward, cp, core and save) and read-all (other teams' results too)
@@ -55,7 +55,7 @@ pub enum TokenCommand {
         #[command(flatten)]
         farm: Connection,
     },
-    /// Stop a token working, and cut its open streams
+    /// Revoke a token, and close its open streams
     Revoke {
         /// Its id, or the token itself
         id: String,
@@ -67,7 +67,7 @@ pub enum TokenCommand {
 #[derive(clap::Args)]
 #[group(requires = "team")]
 pub struct ShareFlags {
-    /// On a full farm, teams get cores in proportion to this. It is 1 at first
+    /// On a full farm, teams get cores in proportion to this. A new team has 1
     #[arg(long, value_name = "N")]
     weight: Option<u32>,
     /// The most cores that the team gets, or `none`

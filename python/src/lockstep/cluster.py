@@ -33,7 +33,7 @@ def nanoseconds(seconds: float) -> int:
 
 def stopped_short(status: Status, until_ns: int) -> LockstepError:
     at, asked = status.clock_ns / 1e9, until_ns / 1e9
-    return LockstepError(f"another order paused the cluster {status.id} at {at} s, on its way to {asked} s", "conflict")
+    return LockstepError(f"another request paused the cluster {status.id} at {at} s, on its way to {asked} s", "conflict")
 
 
 class Address(NamedTuple):

@@ -118,7 +118,7 @@ _BOOTS = pytest.StashKey[_Boots]()
 def pytest_addoption(parser: pytest.Parser) -> None:
     help = "how many agents the temporary farm has, when LOCKSTEP_SERVER names none (default: 1)"
     parser.getgroup("lockstep").addoption("--lockstep-hosts", type=int, default=1, metavar="N", help=help)
-    help = "boot each episode, and use no stored trunk"
+    help = "boot each episode, and use no cached base run"
     parser.getgroup("lockstep").addoption("--lockstep-fresh", action="store_true", help=help)
 
 

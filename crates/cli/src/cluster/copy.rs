@@ -87,7 +87,7 @@ impl Copy {
         if !kind.is_dir() {
             fs::rename(top.path(), place).map_err(Failure::bad_path(&target))?;
         } else if !rename_if_free(&top.path(), &place).map_err(Failure::bad_path(&target))? {
-            return Err(Failure::bad_path(&target)("it exists, and a folder replaces nothing"));
+            return Err(Failure::bad_path(&target)("it exists, and copying a folder never overwrites anything"));
         }
         landing::announce(printer, &target)
     }

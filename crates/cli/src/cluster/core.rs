@@ -10,7 +10,7 @@ pub struct Core {
     target: Target,
     #[arg(help_heading = None)]
     member: String,
-    /// The process, as the member numbers it. The member's own command is process 2, until a relaunch
+    /// The process id in the member. The member's own command is process 2, until a relaunch
     #[arg(help_heading = None)]
     pid: u32,
     /// Where to write it [default: MEMBER.PID.core]

@@ -110,7 +110,7 @@ pub async fn relay_for(
                 Frame::Input(_) | Frame::InputEnd | Frame::Deserted | Frame::Exited(_) => {}
             }
         }
-        Err(ErrorKind::Unavailable.because("the connection to the farm was cut").into())
+        Err(ErrorKind::Unavailable.because("the connection to the farm was lost").into())
     };
     tokio::select! {
         result = send => result,

@@ -37,7 +37,8 @@ pub struct Forward {
     /// Such as etcd0:2379. No warp happens while a connection is in use
     #[arg(value_name = "MEMBER:PORT", value_parser = parse_port, help_heading = None)]
     to: (String, u16),
-    /// The local address. On loopback it serves only your own programs; on any other, whoever can reach it
+    /// The local address. A loopback address serves only your own programs. Any other address serves everyone who can
+    /// reach it
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0", help_heading = None)]
     listen: SocketAddr,
     /// A paused cluster runs until this hold of the Python client ends

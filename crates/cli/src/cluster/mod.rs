@@ -46,7 +46,7 @@ impl Target {
 
 #[derive(clap::Args)]
 pub struct Ownership {
-    /// Remove the cluster once this caller stops renewing its lease through the API. The Python client gives it
+    /// Remove the cluster once the client of this name stops renewing its lease through the API. The Python client sets it
     #[arg(long, value_name = "JSON", hide = true, value_parser = |text: &str| serde_json::from_str::<Owner>(text))]
     pub owner: Option<Owner>,
 }
@@ -60,10 +60,10 @@ pub enum Command {
         /// Return with the cluster paused at this cluster time
         #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
         until: Option<u64>,
-        /// Boot, even if a stored trunk lies on the way to --until
+        /// Run from the boot, even if a cached base run could skip part of the way to --until
         #[arg(long)]
         fresh: bool,
-        /// Fail the cluster and its forks once a host of theirs has been silent for this long [default: 10m]
+        /// Fail the cluster and its forks once one of their hosts has been unreachable for this long [default: 10m]
         #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
         patience: Option<u64>,
         #[command(flatten)]
@@ -75,7 +75,7 @@ pub enum Command {
     },
     /// Stop a cluster and its clock
     Pause(Target),
-    /// Let a paused cluster go on
+    /// Resume a paused cluster
     Resume {
         /// Return with the cluster paused again at this cluster time
         #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
@@ -94,7 +94,7 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
-    /// Write a paused cluster to a file, which `start` takes on any farm of this build
+    /// Write a paused cluster to a file, which `start` can load on any farm of this build
     ///
     /// The file holds the guests' memory and disks, and so all their secrets.
     Save {
@@ -103,25 +103,25 @@ pub enum Command {
         #[arg(help_heading = None)]
         file: PathBuf,
     },
-    /// Run a command in a member, while no warp may happen
+    /// Run a command in a member, with time skipping suspended
     ///
-    /// A paused cluster runs on the stock clock for the length of the command, and is then paused again.
+    /// A paused cluster runs in real time for the length of the command, and is then paused again.
     Exec(exec::Exec),
-    /// Run a command on this machine, while no warp may happen in a cluster
+    /// Run a command on this machine, with a cluster's time skipping suspended
     Hold(hold::Hold),
-    /// Open a local port that leads to a member's, and print its address
+    /// Forward a local port to a member's port, and print the local address
     ///
-    /// A paused cluster runs on the stock clock while a connection is open, and is then paused again.
+    /// A paused cluster runs in real time while a connection is open, and is then paused again.
     Forward(forward::Forward),
     /// Save a member's process as a core file, which gdb opens
     ///
-    /// The cluster does not run meanwhile, and goes on as if nobody had asked.
+    /// The cluster is paused meanwhile, and its run is not affected.
     Core(core::Core),
     /// Copy a member's file or folder to this machine
     ///
-    /// The cluster does not run meanwhile, and goes on as if nobody had asked.
+    /// The cluster is paused meanwhile, and its run is not affected.
     Cp(copy::Copy),
-    /// Put a fault in force now
+    /// Inject a fault now
     #[command(after_help = action::EXAMPLES)]
     Fault {
         #[command(flatten)]
@@ -140,7 +140,7 @@ pub enum Command {
         #[command(flatten)]
         farm: Connection,
     },
-    /// Print a cluster's warp log, a JSON object a line
+    /// Print a cluster's log of warps (skips of idle time), one JSON object per line
     Warps(Target),
     /// Wait for a cluster's verdict, and exit as `run` would
     Wait(Target),
@@ -231,7 +231,7 @@ async fn remove(client: &Client, ids: Vec<ClusterId>, printer: Printer) -> Resul
 pub fn check_reached(cluster: &Cluster, until_ns: Option<u64>) -> Result<()> {
     if let Some(until_ns) = until_ns.filter(|until_ns| cluster.report.is_none() && cluster.clock_ns < *until_ns) {
         let [at, asked] = [cluster.clock_ns, until_ns].map(print::nanoseconds);
-        let message = format!("another order paused the cluster at {at}, on its way to {asked}");
+        let message = format!("another request paused the cluster at {at}, on its way to {asked}");
         return Err(ErrorKind::Conflict.because(message).into());
     }
     let expected = until_ns.is_none() && cluster.state != ClusterState::Failed;

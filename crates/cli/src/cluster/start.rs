@@ -30,7 +30,7 @@ pub async fn start(
         let (mut episode, client) = (overrides.load(file, Programs::OnTheFarm).await?, farm.client()?);
         episode.patience_ns = patience_ns.or(episode.patience_ns);
         if !episode.branches.is_empty() && !printer.json {
-            printer.notice("this is the episode's trunk, with no branch's faults; --branch NAME starts a branch");
+            printer.notice("this is the episode's base run, with no branch's faults; --branch NAME starts a branch");
         }
         crate::load::toolchain::compare_with_shell(std::slice::from_ref(&episode), printer);
         printer.left_out(&written::left_out_by(&client, []).upload(std::slice::from_mut(&mut episode)).await?);

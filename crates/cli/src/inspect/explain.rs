@@ -222,7 +222,7 @@ impl<'a> Explanation<'a> {
         writeln!(out, "  {busy:>7} busy: some member was computing")?;
         writeln!(out, "  {transit:>7} transit: packets' flights, which take no real time")?;
         writeln!(out, "  {short:>7} short gaps: waits within the base latency, which need no warp")?;
-        writeln!(out, "  {paced:>7} paced: idle, but held to the stock clock")?;
+        writeln!(out, "  {paced:>7} paced: idle, but passing in real time")?;
         let warps = HumanCount(self.warps);
         writeln!(out, "  {skipped:>7} skipped by {warps} warps, with pauses of {p50:.2}us (p50) and {p99:.2}us (p99)")
     }
@@ -230,8 +230,8 @@ impl<'a> Explanation<'a> {
     fn write_real_time(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Some(real) = &self.real_time else { return Ok(()) };
         let (title, awaited) = match real.hosts {
-            1 => (String::new(), "waiting for the stock clock"),
-            hosts => (format!(", as the mean of {hosts} hosts"), "waiting for other hosts, or for the stock clock"),
+            1 => (String::new(), "waiting for real time to pass"),
+            hosts => (format!(", as the mean of {hosts} hosts"), "waiting for other hosts, or for real time to pass"),
         };
         writeln!(out, "\nReal time{title}:")?;
         for (ns, meaning) in [
@@ -295,7 +295,7 @@ impl<'a> Explanation<'a> {
             (log, "log", "the warp log was full or behind: the host's disk is slow"),
             (message, "message", "a packet was in flight"),
             (disk, "disk", "a flush was in flight; a `disk` fault makes those last"),
-            (hold, "hold", "an outside caller had a hold, an `exec` or a forwarded connection"),
+            (hold, "hold", "a client had a hold, an `exec` or a forwarded connection"),
         ];
         let declined = reasons.iter().filter(|(count, ..)| *count > 0).sorted().rev();
         let declined = declined.map(|(count, reason, meaning)| format!("{reason}\t{}\t{meaning}", HumanCount(*count)));

@@ -72,15 +72,16 @@ impl Failures {
         match self.farm.client()?.failures(name).await {
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::BadInput) => Ok(own),
             Err(error) => {
-                printer.notice(format_args!("this is of the folder, since the farm did not answer: {error}"));
+                printer.notice(format_args!("these failures are the folder's, since the farm did not answer: {error}"));
                 Ok(own)
             }
             Ok(all) if own.iter().all(|own| all.iter().any(|it| it.signature == own.signature)) => {
-                printer.notice(format_args!("this is of the batch; {}", harmless(&advice)));
+                printer.notice(format_args!("these failures are the batch's; {}", harmless(&advice)));
                 Ok(all)
             }
             Ok(_) => Err(Failure::bad_path(source)(format!(
-                "a batch has this name too, and other results; {advice}, and for the batch run this in another folder"
+                "a batch has this name too, and different results; {advice}, and for the batch run this in another \
+                 folder"
             ))),
         }
     }

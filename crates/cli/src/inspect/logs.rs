@@ -23,15 +23,16 @@ pub struct Logs {
     /// A cluster's id, or an episode's folder of results
     #[arg(value_name = "ID|DIR")]
     source: PathBuf,
-    /// Only this member, with nothing before its lines
+    /// Show only this member, with no prefix on its lines
     member: Option<String>,
-    /// The logs that pods had as the episode failed: by labels, as in app=db, or by the start of a [NAMESPACE/]NAME
+    /// Show pods' logs from when the episode failed. Select pods by labels, as in app=db, or by the start of a
+    /// [NAMESPACE/]NAME
     #[arg(long, value_name = "LABELS|NAME", conflicts_with_all = ["member", "follow", "since", "until"])]
     pod: Option<lockstep_evidence::Selector>,
-    /// Go on until the cluster ends
+    /// Keep printing until the cluster ends
     #[arg(long, short)]
     follow: bool,
-    /// Put the time and the name before one member's lines too
+    /// Prefix lines with the time and the member's name, even when only one member is shown
     #[arg(long, short)]
     timestamps: bool,
     #[command(flatten)]

@@ -30,11 +30,11 @@ pub enum Command {
     Failures(failures::Failures),
     /// Print what members printed, merged in cluster time
     Logs(logs::Logs),
-    /// Say where an episode's real time went, and what slack would gain
+    /// Show where an episode's real time went, and what --slack would save
     Explain(explain::Explain),
     /// Draw episodes as one HTML page, or as a trace for Perfetto
     Timeline(picture::Timeline),
-    /// Check a kept history of operations, or one from Jepsen, with no run
+    /// Check a saved history of operations, or one from Jepsen, without running anything
     CheckHistory(history::CheckHistory),
 }
 

@@ -57,14 +57,14 @@ fn plot(answer: &Answer, has_faults: bool) -> String {
         format!("{} |{bar:1$}| {failed} of {runs}{mark}", stamp(at_ns), BAR_WIDTH as usize)
     };
     let rows = answer.points.iter().map(row).join("\n");
-    format!("The forks that still fail that way, by their time{how}:\n{rows}")
+    format!("The forks that still fail that way, by the time of the fork{how}:\n{rows}")
 }
 
 fn describe(moment: &Moment) -> String {
     let Jump { before, after, luck } = moment.jump;
     let what = match moment.later_faults {
-        LaterFaults::Kept => "Luck decided",
-        LaterFaults::Dropped => "It came to need no more faults",
+        LaterFaults::Kept => "With the later faults, the failure rate rose",
+        LaterFaults::Dropped => "Without the later faults, the failure rate rose",
     };
     let [from, to] = [before, after].map(|point| point.at_ns as f64 / 1e9);
     let head = format!(
@@ -102,7 +102,7 @@ pub async fn print(
     printer.value(&all, || {
         let plots = curves.iter().map(|curve| plot(curve, curves.len() > 1));
         let last = match (is_complete, moments.is_empty()) {
-            (true, true) => Some("No moment makes it surely likelier than it was at the boot."),
+            (true, true) => Some("At no moment was the failure significantly more likely than at the boot."),
             (true, false) => None,
             (false, true) => Some("It was stopped, and the forks so far are too few to name a moment."),
             (false, false) => Some("It was stopped. More forks may narrow that time, or show another."),

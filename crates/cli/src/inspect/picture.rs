@@ -110,7 +110,7 @@ impl Sample {
     fn finish(self) -> Vec<KeptLine> {
         let mut lines = Vec::new();
         for Ends { place, first, last, left_out } in self.members.into_values() {
-            let note = format!("[{left_out} lines left out; choose a part with --since and --until]");
+            let note = format!("[{left_out} lines left out; choose a range with --since and --until]");
             let gap = first.last().filter(|_| left_out > 0).map(|line| KeptLine(line.0, place, note));
             lines.extend(first.into_iter().chain(gap).chain(last));
         }

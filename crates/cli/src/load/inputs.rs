@@ -22,7 +22,7 @@ pub struct Inputs {
     /// Episode files or Compose files, or folders to search for episode files
     #[arg(required_unless_present = "files_from", value_name = "PATH")]
     paths: Vec<PathBuf>,
-    /// Read more paths from this file, or from standard input if it is `-`. Newlines or NULs end them
+    /// Read more paths from this file, or from standard input if it is `-`. Paths are separated by newlines or NULs
     #[arg(long, value_name = "LIST")]
     files_from: Vec<PathBuf>,
 }

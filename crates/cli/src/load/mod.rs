@@ -20,7 +20,7 @@ use std::{
 #[derive(Clone, Default, PartialEq, clap::Args)]
 #[command(next_help_heading = "Changes to the episode")]
 pub struct Overrides {
-    /// The seed of all chance. Each repeat and branch derives its own
+    /// The seed of all randomness. Each repeat and branch derives its own seed from it
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     /// The date at cluster time 0, such as 2027-01-05T12:00:00Z
@@ -35,19 +35,19 @@ pub struct Overrides {
     /// Give one of the file's variables this value. May be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = name_and_value)]
     set: Vec<(String, String)>,
-    /// How long test templates run, or Compose services that have none, once set-up is complete
+    /// How long to run test templates, or Compose services without templates, once set-up is complete
     #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
     duration: Option<u64>,
     /// This Compose service gives the verdict: the run passes when it exits with 0. May be repeated
     #[arg(long, value_name = "SERVICE")]
     verdict: Vec<String>,
-    /// Lay this over the Compose file, in place of its usual override file. May be repeated
+    /// Merge this file over the Compose file, instead of the usual override file. May be repeated
     #[arg(long = "override", value_name = "FILE")]
     override_files: Vec<PathBuf>,
-    /// Turn this profile of a Compose file on. May be repeated
+    /// Enable this profile of a Compose file. May be repeated
     #[arg(long, value_name = "NAME")]
     profile: Vec<String>,
-    /// Take a Compose file's variables from this file, in place of .env. May be repeated
+    /// Take a Compose file's variables from this file, instead of .env. May be repeated
     #[arg(long, value_name = "FILE")]
     env_file: Vec<PathBuf>,
     #[command(flatten)]
@@ -64,7 +64,7 @@ pub struct Overrides {
     /// Run only this branch
     #[arg(long, value_name = "NAME")]
     branch: Option<String>,
-    /// That branch is still forked at an explicit `fork_at`, so that a kept trunk can serve it.
+    /// That branch is still forked at an explicit `fork_at`, so that it can start from a cached base run.
     #[arg(skip)]
     keeps_fork: bool,
     #[arg(skip)]
@@ -86,9 +86,9 @@ pub struct Tracing {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum WarpMode {
-    /// No timer is early or late
+    /// Skip idle time. No timer is early or late
     Jump,
-    /// The stock clock
+    /// Skip nothing: idle time passes in real time
     Off,
     /// Timers may be a little late, so that one warp serves several
     Slack,
@@ -98,7 +98,7 @@ enum WarpMode {
 enum Cost {
     /// The CPU time that it took
     Charged,
-    /// Nothing, so the seed and the date name the run
+    /// Nothing, so the seed and the date determine the run
     Free,
 }
 

@@ -11,7 +11,7 @@ use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
 pub struct Agent {
-    /// The controllers' URLs, with commas between them
+    /// The controllers' URLs, separated by commas
     #[arg(long, env = "LOCKSTEP_SERVER", value_name = "URL")]
     server: String,
     /// The farm's token
@@ -32,21 +32,25 @@ pub struct Agent {
     /// Past this size, files that no cluster uses are dropped from the cache
     #[arg(long, env = "LOCKSTEP_CACHE", value_name = "SIZE", default_value = "8GiB", value_parser = parse_size)]
     cache: u64,
-    /// The most memory for trunks that it keeps paused for later episodes [default: half of the machine's]
+    /// The most memory for cached base runs, which the agent keeps paused so that later episodes skip their boot
+    /// [default: half of the machine's]
     #[arg(long, env = "LOCKSTEP_TRUNK_MEMORY", value_name = "SIZE", value_parser = parse_size)]
     trunk_memory: Option<u64>,
-    /// The real time between two checkpoints of a batch's episode, from which replays and later attempts start. 0s takes none
+    /// The real time between two checkpoints of a batch's episode, from which replays and later attempts start. 0s
+    /// turns checkpoints off
     #[arg(long, env = "LOCKSTEP_CHECKPOINT_EVERY", value_name = "TIME", default_value = "8m", value_parser = parse_duration)]
     checkpoint_every: u64,
-    /// How long it may take after SIGTERM to move its clusters to other hosts. SIGINT or a second signal stops it at once
+    /// How long the agent may take after SIGTERM to move its clusters to other hosts. SIGINT or a second signal stops
+    /// it at once
     #[arg(long, env = "LOCKSTEP_NOTICE", value_name = "TIME", default_value = "60s", value_parser = parse_duration)]
     notice: u64,
-    /// Have the farm forget it when it goes, and never wait for it, as for a spot machine
+    /// Have the farm forget this agent when it disappears, and never wait for it. Use this on spot machines
     #[arg(long, env = "LOCKSTEP_EPHEMERAL", value_parser = clap::builder::FalseyValueParser::new())]
     ephemeral: bool,
     // It gains a log that is whole after a host's power loss. Off, since it took a pause from 7 to 196 µs at p50, and from
     // 12 to 1,966 µs at p99, for a cluster that has then failed anyway. Turn it on if such logs must be audited: journal/warp-log.md.
-    /// Flush each warp's record before guests go on, and not only before anything that depends on it leaves the farm
+    /// Flush each warp's record before guests resume. By default it is flushed only before anything that depends on it
+    /// leaves the farm
     #[arg(long, env = "LOCKSTEP_FLUSH_BEFORE_RESUME", value_parser = clap::builder::FalseyValueParser::new())]
     flush_before_resume: bool,
     /// End when standard input, a pipe from the parent, closes

@@ -18,7 +18,7 @@ use std::{
 
 #[derive(clap::Args)]
 struct Farm {
-    /// The farm's object store, as its controllers have it
+    /// The farm's object store, as given to its controllers
     #[arg(long, env = "LOCKSTEP_OBJECTS", value_name = "PLACE", required_unless_present = "data")]
     objects: Option<Place>,
     /// The folder of `up`, or of a controller that has no --objects
@@ -47,10 +47,10 @@ pub struct Backup {
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// What `lockstep backup` has made. All that the farm has done since then is given up
+    /// A backup from `lockstep backup`. Everything that the farm has done since the backup is discarded
     #[arg(value_name = "BACKUP", required_unless_present = "as_it_is")]
     from: Option<Place>,
-    /// Use no backup, and go on from a store that has gone back or is damaged. What it has lost is given up
+    /// Use no backup, and continue from a store that was rolled back or is damaged. What the store has lost stays lost
     #[arg(long, conflicts_with = "from")]
     as_it_is: bool,
     #[command(flatten)]
@@ -58,7 +58,7 @@ pub struct Restore {
 }
 
 fn check_apart(store: &Place, backup: &Place) -> Result<()> {
-    let why = "a backup cannot be inside the farm's object store, or around it; choose a place apart from that";
+    let why = "a backup cannot be inside the farm's object store, or contain it; choose a separate location";
     if store.overlaps(backup)? { Err(Exit::BAD_INPUT.because(why)) } else { Ok(()) }
 }
 
@@ -120,7 +120,7 @@ fn finish(work: impl Future<Output = lockstep_api::Result<Summary>>) -> Result<S
 /// No restore can know that the store had the farm's last changes, so each says this.
 fn report_restore(printer: Printer, summary: Summary) -> Result<Exit> {
     printer.notice(
-        "if the store was lost or had gone back, tokens that were revoked in the lost time may work again, and so may \
+        "if the store was lost or rolled back, tokens that were revoked in the lost time may work again, and so may \
          sessions that signed out of the page. Check `lockstep token list`, and revoke such tokens again",
     );
     report(printer, "Restored", summary)

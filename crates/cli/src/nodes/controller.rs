@@ -32,7 +32,7 @@ pub struct Controller {
     /// The farm's token, such as the output of `openssl rand -hex 16`
     #[arg(long, env = "LOCKSTEP_TOKEN", hide_env_values = true, required_unless_present = "print_openapi")]
     token: Option<String>,
-    /// Where to listen. Off loopback it speaks only TLS
+    /// Where to listen. On any address but loopback it accepts only TLS
     #[arg(long, env = "LOCKSTEP_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
     /// The URL at which other controllers reach this one [default: from --listen, or the machine's name]
@@ -47,15 +47,15 @@ pub struct Controller {
     objects: Option<Place>,
     #[command(flatten)]
     retention: Retention,
-    /// A file or folder in which hosts may differ. None is closed for lacking it, or anything beneath it
+    /// A file or folder in which hosts may differ. No host is closed to work for lacking it, or anything beneath it
     #[arg(long, env = "LOCKSTEP_MAY_DIFFER", value_name = "PATH", value_delimiter = ',', value_parser = absolute)]
     may_differ: Vec<PathBuf>,
-    /// The share of batches' time that goes on replaying their runs on other hosts, to find a host that computes wrongly
+    /// The share of batches' time that is spent replaying their runs on other hosts, to find a host that computes wrongly
     #[arg(long, env = "LOCKSTEP_AUDIT", value_name = "PERCENT", default_value = "1.5", value_parser = percentage)]
     audit: f64,
     #[command(flatten)]
     choices: Choices,
-    /// Print the certificate authority that the token stands for, for clients such as curl, and exit
+    /// Print the certificate authority that is derived from the token, for clients such as curl, and exit
     #[arg(long)]
     print_ca: bool,
     /// Print the API's OpenAPI description, and exit
@@ -73,7 +73,7 @@ struct Etcd {
     /// Import the farm that an earlier release has kept in this etcd, unless that has been done
     #[arg(long, env = "LOCKSTEP_ETCD", value_name = "URL,...", value_delimiter = ',', requires = "objects")]
     etcd: Vec<String>,
-    /// That farm's keys start with this
+    /// The prefix of that farm's keys in etcd
     #[arg(long, env = "LOCKSTEP_ETCD_PREFIX", value_name = "PREFIX", default_value = "/lockstep")]
     etcd_prefix: String,
     /// Has no effect

@@ -13,7 +13,8 @@ pub const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(clap::Args)]
 pub struct Choices {
-    /// Begin a farm if the store is empty. Give today's date: the flag lapses once the next day ends, so it is safe to leave
+    /// Start a new farm if the store is empty. Give today's date: the flag expires at the end of the next day, so it is
+    /// safe to leave in a unit file
     #[arg(long = "new-farm", env = "LOCKSTEP_NEW_FARM", value_name = "YYYY-MM-DD", value_parser = lapse_of)]
     new_until: Option<SystemTime>,
     /// Give up this farm, whose store is gone for good, so that another can take its place

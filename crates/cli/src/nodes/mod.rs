@@ -31,9 +31,9 @@ pub enum Node {
     Controller(Box<controller::Controller>),
     /// Run one host of a farm
     Agent(agent::Agent),
-    /// Copy a farm's queue, files and results, while it runs or not
+    /// Back up a farm's queue, files and results, whether or not it is running
     Backup(backup::Backup),
-    /// Set a farm back to a backup, or have it go on from a store that it refuses
+    /// Restore a farm from a backup, or make it accept a store that it refuses
     Restore(backup::Restore),
 }
 

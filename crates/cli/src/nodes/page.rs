@@ -9,13 +9,13 @@ use std::{fs, net::SocketAddr, path::PathBuf};
 #[derive(clap::Args)]
 #[command(next_help_heading = "The web page")]
 pub struct PageFlags {
-    /// Also serve the page here, and nothing else. Off loopback that needs --page-cert
+    /// Also serve the page, without the API, on this address. Any address but loopback needs --page-cert
     #[arg(long, env = "LOCKSTEP_PAGE_LISTEN", value_name = "IP:PORT")]
     page_listen: Option<SocketAddr>,
     /// The certificate chain for --page-listen, which browsers trust
     #[arg(long, env = "LOCKSTEP_PAGE_CERT", value_name = "PEM", requires_all = ["page_listen", "page_key"])]
     page_cert: Option<PathBuf>,
-    /// Its private key
+    /// The private key of --page-cert
     #[arg(long, env = "LOCKSTEP_PAGE_KEY", value_name = "PEM", requires = "page_cert")]
     page_key: Option<PathBuf>,
     /// Where people reach the page, for the links that commands print [default: from --page-listen, or their --server]

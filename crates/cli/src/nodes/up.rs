@@ -39,14 +39,15 @@ pub struct Up {
     /// The folder that keeps the farm's queue and results for its next start. Without it the farm is thrown away at the end
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// Where the API listens; port 0 means the last one if that is free, or else any. Off loopback it speaks only TLS
+    /// Where the API listens; port 0 means the port used last time, or else any free port. On any address but loopback
+    /// it accepts only TLS
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
     #[command(flatten)]
     retention: Retention,
     #[command(flatten)]
     choices: Choices,
-    /// Be a temporary farm, which is not noted, and ends when standard input, a pipe from the parent, closes
+    /// Be a temporary farm, which has no marker file, and ends when standard input, a pipe from the parent, closes
     #[arg(long, hide = true, requires = "data")]
     supervised: bool,
     /// Remove the farm's folder at the end, which a parent that was killed cannot do
@@ -180,7 +181,7 @@ fn is_new_farm_wanted(data: &Path) -> io::Result<bool> {
     }
     write!(
         io::stderr(),
-        "There is no farm in {}. If its disk is mounted, begin a new one there? [y/N] ",
+        "There is no farm in {}. If its disk is mounted, start a new one there? [y/N] ",
         data.display()
     )?;
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();

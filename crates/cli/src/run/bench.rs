@@ -28,7 +28,7 @@ pub struct Bench {
     /// How often to time each file. The median is reported
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
     rounds: u16,
-    /// The right verdict. Episodes with another take time, and do not count
+    /// The expected verdict. Episodes with another verdict add to the time, but not to the count
     #[arg(long, value_name = "OUTCOME", default_value = "pass", value_parser = ["pass", "fail", "timeout"])]
     expect: String,
     /// Also time this other build of lockstep, in turn with this one

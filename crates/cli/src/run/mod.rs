@@ -65,7 +65,7 @@ pub enum Command {
     Search(search::Search),
     /// Find the fewest and shortest faults with which a run still fails the same way
     Shrink(search::Shrink),
-    /// Check a fix: aim a failure's faults at the same moments in many runs of its old programs, and of new ones
+    /// Check a fix: inject a failure's faults into many runs of the old programs and of the new ones
     ///
     /// It prints both failure rates. It exits with 1 if the new programs still fail, and with 3 if it cannot tell:
     /// the old ones failed too seldom, or runs of the new ones got no verdict.
@@ -87,13 +87,14 @@ pub enum Command {
     },
     /// Run an episode again, exactly, from its id or its folder of results
     ///
-    /// It exits as the run did, or with 3 and the place where it differed. A process that crashes leaves a core file.
+    /// It exits as the run did, or with 3 if the replay differed, and then says where. A process that crashes leaves a
+    /// core file.
     Replay(replay::Replay),
     /// Run kubectl on a run's Kubernetes cluster, as it was at any moment
     ///
-    /// It replays the run to that time, and goes on in a copy that no verdict or planned fault can disturb.
+    /// It replays the run to that time, and runs kubectl in a copy that no verdict or planned fault can disturb.
     Kubectl(kubectl::Kubectl),
-    /// Measure episodes an hour, with start-up and clean-up on the clock
+    /// Measure episodes per hour, including start-up and clean-up
     Bench(bench::Bench),
 }
 
@@ -114,14 +115,14 @@ struct Options {
     /// Stop the batch once this many episodes have not passed
     #[arg(long, value_name = "N")]
     fail_fast: Option<NonZeroU32>,
-    /// Run only what has no pass in the folder of results, each with the seed that it had
+    /// Run only the episodes that have no pass in the folder of results, each with the seed that it had
     ///
-    /// It exits with 5 if all of that passes and some episodes were left out.
+    /// It exits with 5 if all of those pass and some episodes were left out.
     #[arg(long)]
     only_failed: bool,
-    // It gains a new draw of the boot's own races. Off, since each episode then pays for a boot, which is most of a kubeadm
-    // episode. Turn it on to hunt a fault that comes before `fork_at`: journal/kept-trunks.md.
-    /// Boot each episode, where another's run or a trunk that the farm has kept would serve
+    // It gains a new random outcome of the boot's own races. Off, since each episode then pays for a boot, which is
+    // most of a kubeadm episode. Turn it on to hunt a fault that comes before `fork_at`: journal/kept-trunks.md.
+    /// Boot every episode, instead of sharing another episode's boot or starting from a cached base run
     #[arg(long)]
     fresh: bool,
     // Off, since a log can have millions of lines, and no verdict needs it. That cost was not measured. Turn it on to
@@ -131,7 +132,7 @@ struct Options {
     keep_warps: bool,
     // `output` stores a fourteenth as much of a passing kubeadm episode. It is not the default, since a pass can then
     // not be replayed. Use it for large batches on a farm: journal/result-routes.md.
-    /// What the farm stores of an episode that passes: all, its output with no recording, or its report
+    /// What the farm stores of an episode that passes: everything, its output without a recording, or only its report
     #[arg(long, value_name = "WHAT", default_value = "all", value_parser = keep_passes())]
     keep_passes: KeepPasses,
     #[command(flatten)]

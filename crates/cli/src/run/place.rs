@@ -24,25 +24,26 @@ pub struct Place {
     /// The most clusters at once [default: as many as the hosts can carry]
     #[arg(long, short, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     jobs: Option<u32>,
-    /// Name the batch. The same command then picks it up again, and runs nothing twice
+    /// Name the batch. Repeating the command then attaches to the same batch, and runs nothing twice
     #[arg(long, value_name = "NAME")]
     batch: Option<String>,
     /// Print the batch's name once the farm has accepted it, and leave it running
     #[arg(long)]
     pub detach: bool,
-    /// Note what the batch is of, as in commit=SHA. May be repeated
+    /// Label the batch, as in commit=SHA. May be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = crate::load::name_and_value)]
     label: Vec<(String, String)>,
-    /// Of a team's batches, those with the highest get its places first [default: 0]
+    /// Among a team's batches, those with the highest priority run first [default: 0]
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
     priority: Option<i32>,
     /// Cancel the team's running batches that were given the same key, such as the name of a git branch
     #[arg(long, value_name = "KEY")]
     supersede: Option<String>,
-    /// The job's place among those with that key, such as its pipeline's number. A lower one never cancels a higher
+    /// This job's order among the jobs with the same --supersede key, such as its pipeline's number. A lower number
+    /// never cancels a higher one
     #[arg(long, value_name = "N", requires = "supersede")]
     supersede_order: Option<u64>,
-    /// Have the farm cancel the batch if this command is killed or cut off for 15 s
+    /// Have the farm cancel the batch if this command is killed, or is disconnected for 15 s
     #[arg(long, conflicts_with = "detach")]
     cancel_on_disconnect: bool,
     #[command(flatten)]

@@ -22,10 +22,10 @@ const USUAL_FILES: [&str; 5] =
 pub struct Test {
     /// An episode file or a Compose file [default: episode.toml, or else this folder's Compose file]
     episode: Option<PathBuf>,
-    /// The suite's command, in place of that of the file's [test]
+    /// The suite's command, instead of the command in the file's [test] table
     #[arg(last = true)]
     command: Vec<String>,
-    /// Give each test a fork of its own
+    /// Run each test in its own fork of the cluster
     #[arg(long)]
     each: bool,
     #[command(flatten)]

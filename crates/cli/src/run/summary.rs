@@ -403,7 +403,8 @@ impl Summary {
         let exit = Exit::of_batch(&saved.conclude(), batch.cancelled_by).map_err(partial)?;
         if exit == Exit::PASSED && conclusion.result != lockstep_api::BatchResult::Passed {
             return Err(Exit::SERVICE.because(format!(
-                "the farm was restored, and not all passed as it ran them again\n help: `lockstep collect {}` gets those runs",
+                "the farm was restored and ran some episodes again, and not all of those passed\n help: `lockstep \
+                 collect {}` gets those runs",
                 batch.id
             )));
         }

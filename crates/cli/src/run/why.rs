@@ -65,7 +65,7 @@ impl Why {
         let refuse = |why: String| Err(Failure::bad_path(&self.source)(why));
         let Some(report) = interrupt.or(run.final_report()).await? else { return refuse("it has no verdict".into()) };
         if !matches!(report.outcome, Outcome::Fail | Outcome::Timeout) {
-            return refuse(format!("its outcome is {}, which is no failure", word(report.outcome)));
+            return refuse(format!("its outcome is {}, which is not a failure", word(report.outcome)));
         } else if let Some(why) = &report.not_replayable {
             return refuse(format!("it cannot be replayed: {why}"));
         }

@@ -29,7 +29,7 @@ pub enum Command {
     Init {
         #[arg(default_value = "episode.toml")]
         file: PathBuf,
-        /// Write one that tests a Kubernetes cluster
+        /// Write an episode that tests a Kubernetes cluster
         #[arg(long)]
         kubernetes: bool,
     },
@@ -40,7 +40,7 @@ pub enum Command {
         /// The release of Kubernetes
         #[arg(long, value_name = "VERSION", default_value = lockstep_kubernetes::DEFAULT_VERSION)]
         kubernetes: String,
-        /// A folder of your own builds, such as kubelet or kube-apiserver, which take the places of the packaged ones
+        /// A folder of your own builds, such as kubelet or kube-apiserver, which replace the packaged ones
         #[arg(long, value_name = "DIR")]
         programs: Option<PathBuf>,
     },
@@ -48,7 +48,7 @@ pub enum Command {
     Check {
         #[command(flatten)]
         inputs: Inputs,
-        /// They are for a farm, so do not look for their programs on this machine
+        /// The episodes are for a farm, so do not look for their programs on this machine
         #[arg(long)]
         remote: bool,
         #[command(flatten)]

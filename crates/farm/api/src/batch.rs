@@ -252,7 +252,7 @@ impl Canceller {
         match self {
             Self::FailFast => "it reached its limit of failures",
             Self::Supersede => "a newer batch superseded it",
-            Self::Owner => "its caller had gone",
+            Self::Owner => "its client had disconnected",
         }
     }
 }

@@ -176,7 +176,7 @@ impl DrawnFaults {
             Vec::from_iter(self.0.iter().filter(|(_, has_acted)| !**has_acted).map(|(kind, _)| format!("`{kind}`")));
         (!idle.is_empty()).then(|| {
             let help = "check the sweep's `processes`, `ports`, `paths`, `members` and `gap`, or run more branches";
-            format!("no drawn {} acted in any branch, so that was not tested; {help}", idle.join(" or "))
+            format!("no random {} acted in any branch, so that was not tested; {help}", idle.join(" or "))
         })
     }
 }

@@ -121,7 +121,7 @@ pub async fn unless_silent<T, E: std::fmt::Display>(
             return message.ok_or_else(|| broken(format!("{node} has gone")))?.map_err(broken);
         }
     }
-    Err(broken(format!("{node} has been silent for {:?}", HEARTBEAT * MOST_MISSED_BEATS)))
+    Err(broken(format!("{node} has been unreachable for {:?}", HEARTBEAT * MOST_MISSED_BEATS)))
 }
 
 pub fn broken(error: impl std::fmt::Display) -> Error {

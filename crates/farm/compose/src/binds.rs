@@ -33,8 +33,8 @@ impl Binds {
                 "remove it from `volumes`: members get copies of plain files and folders, and nothing else of the host";
             return Err(source.unsupported(&format!("mounting {}", written.display()), help));
         }
-        let path = path
-            .map_err(|error| source.error(format!("{} leads nowhere: {error}", there.display()), "mend that link"))?;
+        let path =
+            path.map_err(|error| source.error(format!("{} leads nowhere: {error}", there.display()), "fix that link"))?;
         if !may_lack && !path.exists() {
             return Err(
                 source.error(format!("{} is not there", path.display()), "paths are relative to the Compose file")

@@ -46,7 +46,9 @@ pub fn load(files: &[PathBuf], folder: &Path, variables: &Variables, depth: usiz
 
 fn deeper(node: &Node, depth: usize) -> Result<usize> {
     let help = format!("let at most {MAX_DEPTH} files or services lead to one another");
-    (depth < MAX_DEPTH).then_some(depth + 1).ok_or_else(|| node.error("this leads round in a cycle, or too far", help))
+    (depth < MAX_DEPTH)
+        .then_some(depth + 1)
+        .ok_or_else(|| node.error("these references form a cycle, or are nested too deeply", help))
 }
 
 fn documents(file: &Path, folder: &Path, variables: &Variables) -> Result<Vec<Map>> {

@@ -45,7 +45,7 @@ pub fn read(asked: &ComposeProject) -> Result<ComposeServices> {
     let first = asked.files.first().cloned().unwrap_or_default();
     let folder = files::folder_of(&first);
     let mut variables = top_variables(asked, folder)?;
-    let empty = || whole_file(&first, "it has no services that are on", "add `services:`, or give a --profile");
+    let empty = || whole_file(&first, "it has no enabled services", "add `services:`, or give a --profile");
     let load = |variables: &Variables| {
         let top = files::load(&asked.files, folder, variables, 0)?;
         top.get("services").ok_or_else(empty)?.with(Value::Map(top.clone())).keys()

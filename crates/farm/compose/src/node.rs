@@ -178,7 +178,7 @@ impl Node {
 
     pub fn parse<T: FromStr>(&self, what: &str) -> Result<T> {
         let text = self.text()?;
-        text.parse().map_err(|_| self.error(format!("{text:?} is not {what}"), "mend it, or set its variable"))
+        text.parse().map_err(|_| self.error(format!("{text:?} is not {what}"), "fix it, or set its variable"))
     }
 
     pub fn flag(&self) -> Result<bool> {

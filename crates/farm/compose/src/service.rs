@@ -310,7 +310,7 @@ fn spared(labels: &Node) -> Result<BTreeSet<FaultClass>> {
         "kill" => Ok(FaultClass::Kill),
         "pause" => Ok(FaultClass::Pause),
         "stop" => Ok(FaultClass::Stop),
-        _ => Err(label.error(format!("`{word}` is no kind of fault"), "list some of network, kill, pause and stop")),
+        _ => Err(label.error(format!("`{word}` is not a kind of fault"), "list some of network, kill, pause and stop")),
     };
     label.text()?.split(',').map(str::trim).filter(|word| !word.is_empty()).map(class).collect()
 }

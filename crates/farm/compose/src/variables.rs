@@ -19,7 +19,7 @@ type Lookup<'a> = &'a dyn Fn(&str) -> Option<String>;
 const MAX_DEPTH: usize = 64;
 const MAX_VALUE_BYTES: usize = 1 << 20;
 const LEAST_FILE_BYTES: usize = 16 << 10;
-const HELP: &str = "set it in the environment or in .env, or write `$$` for a dollar sign that is to stay";
+const HELP: &str = "set it in the environment or in .env, or write `$$` for a literal dollar sign";
 
 #[derive(Clone, Default)]
 pub struct Variables {
@@ -127,7 +127,7 @@ fn expand(inside: &str, lookup: Lookup) -> Result<String, String> {
         (Some(("-", other)), None) | (Some(("+", other)), Some(_)) => other,
         (Some(("+", _)), None) => Ok(String::new()),
         (Some(("?", why)), None) => Err(format!("the variable {name} needs a value: {}", why?)),
-        _ => Err(format!("`${{{inside}}}` is no form of variable that Compose has")),
+        _ => Err(format!("`${{{inside}}}` is not a form of variable that Compose supports")),
     }
 }
 

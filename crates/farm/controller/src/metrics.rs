@@ -112,10 +112,14 @@ impl Metrics {
         all.register("busy_cores", "How many of the offered cores are in use", ConstGauge::new(now.busy_cores));
         all.register("wanted_cores", "Further cores on which work could start now", ConstGauge::new(now.wanted_cores));
         all.register("queued_core_seconds", "An estimate of the queued work", ConstGauge::new(now.queued_core_seconds));
-        all.register("carried_bytes", "Results and uploads that passed through it", self.carried_bytes.clone());
+        all.register(
+            "carried_bytes",
+            "Bytes of results and uploads that passed through this controller",
+            self.carried_bytes.clone(),
+        );
         all.register("hosts", "Agents by state", hosts);
         all.register("hosts_lost", "Agents whose lease ran out, or that started again", self.hosts_lost.clone());
-        all.register("closed_host", "An agent that is heard and gets no work, and why", closed);
+        all.register("closed_host", "An agent that is reachable but gets no work, with the reason", closed);
         all.register(
             "hosts_closed",
             "Times that an agent was closed for its files, speed or results",
@@ -123,7 +127,7 @@ impl Metrics {
         );
         all.register("audits", "Runs that another host has replayed, by result", self.audits.clone());
         all.register("moves", "Clusters that have moved off drained or starved hosts", self.moves.clone());
-        all.register("overloaded_seconds", "Time for which the leader ran late", self.overloaded_seconds.clone());
+        all.register("overloaded_seconds", "Time for which the leader was overloaded", self.overloaded_seconds.clone());
         all.register("episodes", "Episodes that have ended, by outcome", self.episodes.clone());
         all.register("retries", "Attempts that were lost and queued again", self.retries.clone());
         all.register("queue_wait_seconds", "The time from submission to launch", self.queue_waits.clone());
@@ -133,7 +137,11 @@ impl Metrics {
         all.register("idle_seconds", "Cluster time in which all members were idle", self.idle_seconds.clone());
         all.register("skipped_seconds", "Cluster time that warps skipped", self.skipped_seconds.clone());
         all.register("pause_seconds", "The real time of each warp", self.pauses.clone());
-        all.register("cross_host_pause_seconds", "The same, if it crossed hosts", self.cross_host_pauses.clone());
+        all.register(
+            "cross_host_pause_seconds",
+            "The real time of each warp of a cluster on several hosts",
+            self.cross_host_pauses.clone(),
+        );
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &all).expect("a string takes any text");
         text

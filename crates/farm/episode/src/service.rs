@@ -357,7 +357,7 @@ impl Episode {
             }
             for other in service.depends_on.keys() {
                 let is_known = self.member_index(other).is_some();
-                require!(is_known, "service", "`{name}` depends on `{other}`, which is no member", "add that");
+                require!(is_known, "service", "`{name}` depends on `{other}`, which is not a member", "add that");
             }
         }
         let rounds = self.starting_rounds();
@@ -389,7 +389,7 @@ impl Service {
         let are_known = self.dropped_capabilities.iter().all(|number| *number < 64);
         require!(are_known, "service", "`{name}` drops a capability that Linux lacks", "use numbers below 64");
         let is_signal = self.stop_signal.is_none_or(|number| (1..=crate::signal::LAST).contains(&number));
-        require!(is_signal, "service", "the `stop_signal` of `{name}` is no signal", "use a number from 1 to 64");
+        require!(is_signal, "service", "the `stop_signal` of `{name}` is not a signal", "use a number from 1 to 64");
         check_duration("stop_grace_period", self.stop_grace_ns.unwrap_or(0))?;
         let is_limit = |it: &ResourceLimit| it.resource < 16 && it.soft.cast_unsigned() <= it.hard.cast_unsigned();
         let are_limits = self.limits.iter().all(is_limit);
@@ -397,7 +397,7 @@ impl Service {
             are_limits,
             "service",
             "one of the `ulimits` of `{name}` is unknown or above its hard limit",
-            "mend it"
+            "use a known limit, with a soft value no higher than its hard one"
         );
         let HealthCheck { interval_ns, timeout_ns, start_period_ns, start_interval_ns, .. } = self.health_check;
         for ns in [interval_ns, timeout_ns, start_period_ns, start_interval_ns] {

@@ -379,7 +379,7 @@ impl Sweep {
         let too_few = |kind: &SweepAction| self.members_for(*kind, episode).len() < needed(kind);
         if self.actions.iter().any(|kind| *kind != SweepAction::Run && too_few(kind)) {
             let help = "list more in `members`, or leave the network's faults out of `actions`";
-            return refuse("members", "there are too few members to draw from", help);
+            return refuse("members", "there are too few members to choose from", help);
         }
         let known = |member: &u16| usize::from(*member) < episode.members.len();
         if !self.members.is_sorted_by(|one, next| one < next) || !self.members.iter().all(known) {
@@ -395,12 +395,12 @@ impl Sweep {
         } else if self.actions.iter().any(|kind| self.firsts(*kind, episode).len() < needed(kind)) {
             return refuse(
                 "by_zone",
-                "there are too few zones to draw from",
+                "there are too few zones to choose from",
                 "leave the network's faults out of `actions`",
             );
         }
         if self.by_zone && self.actions.iter().any(|kind| kind.is_of_a_link()) {
-            return refuse("by_zone", "a link's faults are not drawn by zone", "draw them in a sweep of their own");
+            return refuse("by_zone", "link faults cannot be chosen by zone", "put them in a sweep of their own");
         }
         let lists = [
             ("signal", SweepAction::Signal, "processes", self.processes.len()),
@@ -412,7 +412,7 @@ impl Sweep {
             if self.actions.contains(&action) && count == 0 {
                 return refuse(
                     "actions",
-                    &format!("`{name}` has nothing to draw from"),
+                    &format!("`{name}` has nothing to choose from"),
                     &format!("list some in `{key}`"),
                 );
             } else if count > 0 && !lists.iter().any(|(_, user, its, _)| *its == key && self.actions.contains(user)) {
@@ -420,7 +420,7 @@ impl Sweep {
             }
         }
         if self.ports.contains(&0) {
-            return refuse("ports", "a port cannot be 0", "draw `partition` to cut every port");
+            return refuse("ports", "a port cannot be 0", "use the action `partition` to block every port");
         }
         for process in &self.processes {
             let action = Action::Signal(Signalling {

@@ -106,7 +106,7 @@ impl Sweep {
             require!(
                 pods.is_empty() && self.members.iter().any(has_it),
                 "pick",
-                "nothing that the sweep draws from has the role `{role}`",
+                "nothing that the sweep chooses from has the role `{role}`",
                 "use one, minority, majority or all, or one of a member's `roles`; a pod's role is one of its labels"
             );
         }
@@ -120,7 +120,7 @@ impl Sweep {
             require!(
                 PodAction::drawn_by(kind).is_some(),
                 "actions",
-                "{name} is no fault for pods",
+                "{name} is not a fault for pods",
                 "use delete, evict, kill, freeze, partition, link, disk, full or drain"
             );
             return Ok(());
@@ -129,13 +129,13 @@ impl Sweep {
         require!(
             kind != Run || !self.titles(kind, episode).is_empty(),
             "actions",
-            "\"run\" has nothing to draw from",
+            "\"run\" has nothing to choose from",
             "give one of the sweep's members some `actions`"
         );
         require!(
             self.aim.picks.is_empty() || kind != Bridge && !self.groups(kind, episode, |_| true).is_empty(),
             "pick",
-            "{name} cannot be drawn with this `pick`",
+            "{name} cannot be used with this `pick`",
             "a minority needs three members, a network's fault needs some that are not picked, and `bridge` takes no `pick`"
         );
         Ok(())

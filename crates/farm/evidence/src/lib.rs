@@ -50,7 +50,7 @@ pub fn clues<'a>(results: &Path, members: impl Iterator<Item = &'a str>) -> Vec<
 
 fn abridged(mut clues: Vec<Clue>) -> Vec<Clue> {
     if clues.len() > MAX_CLUES {
-        let text = format!("and {} more things were amiss", clues.drain(MAX_CLUES - 1..).count());
+        let text = format!("and {} more problems", clues.drain(MAX_CLUES - 1..).count());
         clues.push(Clue { kind: "more".to_owned(), text, lines: Vec::new() });
     }
     for Clue { text, lines, .. } in &mut clues {

@@ -246,7 +246,7 @@ impl<'a> Import<'a> {
     pub async fn finish(&self, found: Found, farm: FarmId) {
         let Some(store) = found.store else { return };
         let named = async { edit_head(&store, store.head().await?.as_deref(), Some(farm)).await };
-        named.await.unwrap_or_else(|error| tracing::warn!(%error, "cannot note the import in the old store"));
+        named.await.unwrap_or_else(|error| tracing::warn!(%error, "cannot record the import in the old store"));
         self.objects.drop_old_reserve().await;
         tracing::info!(%farm, "the farm's state is in the object store, and its earlier store is no longer needed");
     }

@@ -11,5 +11,5 @@ pub fn clues(report: &Report) -> Markup {
             @if !clue.lines.is_empty() { p.notice { samp { (clue.lines.join("\n")) } } }
         }
     };
-    html! { @if !report.clues.is_empty() { (card("Amiss as it ended", list)) } }
+    html! { @if !report.clues.is_empty() { (card("Problems at the end of the run", list)) } }
 }

@@ -18,13 +18,13 @@ pub fn report(status: &SearchStatus) -> Markup {
             (tile(found, plural(found as u64, "distinct failure", "distinct failures"), if found > 0 { "bad" } else { "" }))
             (tile(HumanCount(status.branches), plural(status.branches, "branch", "branches"), ""))
             (tile(HumanCount(hidden), "with no verdict", if hidden > 0 { "unsure" } else { "" }))
-            (tile(HumanCount(status.signs), "signs", ""))
+            (tile(HumanCount(status.signs), "feedback signals", ""))
         }
         (card(&format!("Findings in {}", status.name), findings(status)))
         (card("Summary", html! { ul.plain { @for line in summary::remarks(status) { li { (line) } } } }))
         @if !status.coverage.signs.is_empty() {
             div.pair {
-                (card("Signs over real time", signs(status)))
+                (card("Feedback signals over real time", signs(status)))
                 (card("Faults by kind and member", faults(&status.coverage)))
                 (card("Core-seconds", core_seconds(status.coverage.core_seconds)))
             }
@@ -65,10 +65,10 @@ fn signs(status: &SearchStatus) -> Markup {
     });
     html! {
         figure.curve {
-            svg viewBox="0 -2 100 102" preserveAspectRatio="none" role="img" aria-label={ "The signs rose to " (most) } {
+            svg viewBox="0 -2 100 102" preserveAspectRatio="none" role="img" aria-label={ "The feedback signals rose to " (most) } {
                 path d={ "M0 100" (String::from_iter(steps)) "H100" } {}
             }
-            figcaption.axis { span { "0s" } span { (most) " signs after " (seconds(status.seconds)) } }
+            figcaption.axis { span { "0s" } span { (most) " feedback signals after " (seconds(status.seconds)) } }
         }
     }
 }

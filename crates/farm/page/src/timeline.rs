@@ -97,7 +97,7 @@ pub fn lanes(id: ClusterId, record: &Record) -> Markup {
         p.legend {
             @for state in ["busy", "off", "frozen", "fault"] { span { i class=(state) {} (state) } }
             span.needs-script { "Click a lane to read the log from there." }
-            @if record.members.len() > LANES_SHOWN { span { "Only the first " (LANES_SHOWN) " members are drawn." } }
+            @if record.members.len() > LANES_SHOWN { span { "Only the first " (LANES_SHOWN) " members are shown." } }
         }
     }
 }

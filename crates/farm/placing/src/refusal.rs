@@ -37,9 +37,9 @@ impl Refusal {
             Self::Full => format!("no host has the memory for {episode}"),
             Self::Lacks(resource) => {
                 let what = resource.name();
-                format!("no host has the {what} for {episode}, beside the clusters that callers have started")
+                format!("no host has the {what} for {episode}, beside the clusters that clients have started")
             }
-            Self::Starved => format!("{episode} needs memory that other programs, or callers' clusters, hold"),
+            Self::Starved => format!("{episode} needs memory that other programs, or clients' clusters, hold"),
             Self::TooFewHosts(needed) => format!("{episode} needs {needed} host(s) that are up and have free disk"),
         }
     }

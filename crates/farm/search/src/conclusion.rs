@@ -19,9 +19,10 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
         _ if state == BatchState::Running => Cancelled.because("it is still running"),
         (Some(Retried { conclusion: Conclusion::Fixed, .. }), _) => Passed.into(),
         (Some(retried), _) => unsure(&conclusion(retried)),
-        _ if status.findings.iter().any(|it| !it.shrunk) => {
-            unsure(&"time was up, so fewer or shorter faults may still do; shrink the result again, or raise --for")
-        }
+        _ if status.findings.iter().any(|it| !it.shrunk) => unsure(
+            &"time was up, so fewer or shorter faults may still cause the failure; shrink the result again, \
+                 or raise --for",
+        ),
         _ if found => Passed.into(),
         _ if !is_search && status.branches == 0 => unsure(&"time was up before it had failed again; raise --for"),
         (_, Some(why)) if judged == 0 && (is_search || status.branches <= status.lost_runs) => unsure(why),
@@ -31,7 +32,7 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
             unsure(&format_args!("{} got no verdict, which could hide a failure", counted(hidden, "branch")))
         }
         _ if status.ended_by_muted() > 0 => unsure(&format_args!(
-            "{} ended with a muted failure, which could hide another; a run goes on only past an assertion",
+            "{} ended with a muted failure, which could hide another; only a muted assertion lets a run continue",
             counted(status.ended_by_muted(), "branch")
         )),
         _ if status.branches == 0 => unsure(&"no branch ended in time; give it longer with --for"),

@@ -207,7 +207,8 @@ impl Search {
             (Goal::Shrink, [_], Some(_)) => "the record is not of a failed run",
             (Goal::Retry, ..) | (.., Some(_)) => "a retry takes two episodes, the goal `retry`, and `retry` itself",
             (Goal::All | Goal::First, [episode], _) if explore::sweeps(episode).is_empty() => {
-                "there is no member to draw faults for; add a [[sweep]] that lists its `members` and `actions`, or has actions = [] to vary only chance"
+                "there is no member to inject faults into; add a [[sweep]] that lists its `members` and `actions`, \
+                 or has actions = [] to vary only the seed"
             }
             (_, [_], _) => return None,
             _ => "a search takes one episode",

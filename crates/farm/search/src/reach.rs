@@ -63,7 +63,7 @@ impl Reach {
         if let flaw @ Some(_) = drawn.flaw() {
             flaw
         } else if !beyond.is_empty() {
-            Some(format!("no drawn fault ever acted on {beyond}; {HELP}"))
+            Some(format!("no random fault ever acted on {beyond}; {HELP}"))
         } else {
             (self.tried == Some(false))
                 .then(|| format!("every branch missed one of its faults; {HELP}, or lower `faults`"))

@@ -17,8 +17,8 @@ const TIMES_LISTED: usize = 10;
 pub fn counts(status: &SearchStatus) -> String {
     let shrinking = format!("{} to shrink", counted(status.shrink_runs, "run"));
     if let Some(Retried { before, after, file, .. }) = &status.retry {
-        let in_file =
-            (file.failed > 0).then(|| format!(", and in {} of the file", counted(file.failed.into(), "branch")));
+        let in_file = (file.failed > 0)
+            .then(|| format!(", and in {} of the episode file", counted(file.failed.into(), "branch")));
         return format!(
             "failed in {} of {} before, and {} of {} after{}",
             before.failed,
@@ -31,7 +31,7 @@ pub fn counts(status: &SearchStatus) -> String {
         return shrinking;
     }
     let failures = counted(status.findings.len() as u64, "distinct failure");
-    let counts = [counted(status.branches, "branch"), counted(status.signs, "sign"), failures];
+    let counts = [counted(status.branches, "branch"), counted(status.signs, "feedback signal"), failures];
     counts.into_iter().chain((status.shrink_runs > 0).then_some(shrinking)).join(", ")
 }
 
@@ -49,7 +49,11 @@ pub fn time_left(left_s: f64) -> String {
 }
 
 fn unfinished(Retried { unfinished_passes: passes, .. }: &Retried) -> Option<String> {
-    (*passes > 0).then(|| format!("{passes} more after passed the failure's own faults, with other plans to come"))
+    (*passes > 0).then(|| {
+        format!(
+            "{passes} more of the new programs' runs passed the failure's faults, and have other faults still to try"
+        )
+    })
 }
 
 /// The counts that are not 0.
@@ -79,11 +83,11 @@ pub fn outcomes(status: &SearchStatus) -> Option<String> {
 pub fn note(finding: &Finding, status: &SearchStatus) -> String {
     let (before, now) = (counted(finding.faults_found.into(), "fault"), finding.faults);
     let shrunk = match finding.shrunk {
-        true if now == finding.faults_found => format!("no fewer than {before} will do"),
+        true if now == finding.faults_found => format!("needs {before}"),
         true => format!("shrunk from {before} to {now}"),
         false => format!("shrunk from {before} to {now} before it was stopped"),
     };
-    let shrunk = shrunk + ", not counting undoings";
+    let shrunk = shrunk + " (recovery actions are not counted)";
     let (took, branches) = (seconds(finding.found_after_seconds), counted(finding.found_after_branches, "branch"));
     match status.goal {
         Goal::Shrink => shrunk,
@@ -114,7 +118,7 @@ pub fn remarks(status: &SearchStatus) -> Vec<String> {
     let mut lines = Vec::from_iter(outcomes(status).map(|outcomes| format!("branches: {outcomes}")));
     let lost = |why| format!("{} lost, the last because {why}", counted(status.lost_runs, "run"));
     lines.extend(status.last_loss.as_ref().map(lost));
-    let others = format!("{} failed in yet other ways", counted(status.other_failures, "branch"));
+    let others = format!("{} failed in further ways that are not listed", counted(status.other_failures, "branch"));
     lines.extend((status.other_failures > 0).then_some(others));
     let tries = format!("{} to shrink failed in other ways", counted(status.other_failed_tries, "run"));
     lines.extend((status.other_failed_tries > 0).then_some(tries));
@@ -122,7 +126,7 @@ pub fn remarks(status: &SearchStatus) -> Vec<String> {
     if let Some(retried) = &status.retry {
         lines.push(format!("the failure: {}", retried.failure.headline()));
         lines.extend([("before", &retried.before), ("after", &retried.after)].map(|(when, of)| rate(when, of)));
-        lines.extend((retried.file.runs() > 0).then(|| rate("the file as it is", &retried.file)));
+        lines.extend((retried.file.runs() > 0).then(|| rate("the episode file's own branches", &retried.file)));
         lines.extend(unfinished(retried));
         lines.extend(limits(retried));
         lines.push(conclusion(retried));
@@ -141,13 +145,16 @@ fn advice(status: &SearchStatus) -> Option<String> {
     let is_untried = status.coverage.faults.values().flat_map(|members| members.values()).any(|count| *count == 0);
     let is_rising = last.branches as f64 > status.branches as f64 * STILL_RISING;
     let advice = match () {
-        () if is_rising => "signs are still coming, so run longer",
+        () if is_rising => "the search is still finding new behaviour, so run it longer",
         () if is_untried => "some faults never happened, so run longer or check the sweep",
         () if status.branches < FEW_BRANCHES => "that is too few branches to tell, so run longer",
-        () => "signs have dried up, so other faults or another workload may gain more than a longer search",
+        () => {
+            "the search has stopped finding new behaviour, so other faults or another workload may find more than \
+             a longer search"
+        }
     };
     let (branch, branches, after) = (last.branches, status.branches, seconds(last.seconds));
-    Some(format!("the last new sign came after {after}, in branch {branch} of {branches}: {advice}"))
+    Some(format!("the last new feedback signal came after {after}, in branch {branch} of {branches}: {advice}"))
 }
 
 /// The faults that happened, and where the time went. The page draws these.
@@ -189,7 +196,11 @@ fn rate(when: &str, of: &Rate) -> String {
     let failed =
         format!("{when}: {} of {} failed that way ({percent:.0}%)", of.failed, counted(of.runs().into(), "run"));
     let others = listed([(of.failed_otherwise.into(), "failed otherwise"), (of.no_verdict.into(), "got no verdict")]);
-    let cues = format!("{} of {} found their line", of.cues_found, counted(of.cued_faults.into(), "fault"));
+    let cues = format!(
+        "{} of {} followed the same log line as in the failure",
+        of.cues_found,
+        counted(of.cued_faults.into(), "fault")
+    );
     [failed, others].into_iter().chain((of.cued_faults > 0).then_some(cues)).filter(|text| !text.is_empty()).join("; ")
 }
 
@@ -199,8 +210,8 @@ fn limits(retried: &Retried) -> Vec<String> {
         && matches!(retried.conclusion, Conclusion::FailsOtherwise | Conclusion::NoVerdict)
     {
         return vec![format!(
-            "{} survived the failure's own faults, and failed in another way in its branch's whole plan; the old programs \
-             may have that bug too, so mend it as well, or see \"Checking a fix\" in the manual",
+            "{} passed the shrunk faults, but failed in another way under all the faults of the original branch; the \
+             old programs may have that bug too, so fix it as well, or see \"Checking a fix\" in the manual",
             counted(retried.other_failures_in_plan.into(), "run")
         )];
     }
@@ -212,14 +223,14 @@ fn limits(retried: &Retried) -> Vec<String> {
     };
     let untried = retried.untried_ns.map(|[from_ns, until_ns]| {
         let gap = format!("{} between {} and {}", time(&(until_ns - from_ns)), time(&from_ns), time(&until_ns));
-        format!("the widest gap in which the faults were not tried is the {gap}; more --runs narrow it")
+        format!("the widest gap in which the faults were not tried is the {gap}; raise --runs to narrow it")
     });
-    let early = "that counts as set-up, since the file has no `fork_at` to say when faults may come";
+    let early = "that counts as set-up, since the episode has no `fork_at` to say when faults may start";
     let early = excused(&retried.early_failures_ns, "both programs", early);
     let late = excused(&retried.late_failures_ns, "the new programs", "that counts as the run's last check");
     let runs = retried.after.passed + retried.after.failed_otherwise;
     let rare = format!(
-        "{} would miss a failure in {:.0}% of runs 1 time in 20; more --runs find rarer ones",
+        "{} rule out a failure rate of {:.0}% or more, with 95% confidence; raise --runs to find rarer failures",
         counted(runs.into(), "run"),
         100.0 * (1.0 - 0.05_f64.powf(f64::from(runs).recip()))
     );
@@ -233,7 +244,7 @@ fn limits(retried: &Retried) -> Vec<String> {
 pub fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -> String {
     let why = |of: &Rate| of.no_verdict_reason.clone().unwrap_or_else(|| "time was up; raise --for".to_owned());
     match conclusion {
-        Conclusion::Fixed => format!("it no longer fails that way; the chance that this is luck is {chance:.1e}"),
+        Conclusion::Fixed => format!("it no longer fails that way (p = {chance:.1e})"),
         Conclusion::StillFails => "it still fails that way".to_owned(),
         Conclusion::FailsOtherwise => "it fails in a way in which the old programs did not".to_owned(),
         Conclusion::NoVerdict if after.no_verdict_reason.is_none() => {
@@ -244,12 +255,12 @@ pub fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -
             format!("the old programs failed too seldom to tell, since most runs got no verdict: {}", why(before))
         }
         Conclusion::TooSeldom if after.failed_otherwise > 0 && before.failed > 0 => {
-            "the old programs failed too seldom to tell, beside other failures that could hide it. Raise --runs"
+            "the old programs failed too seldom to tell, and other failures could hide this one. Raise --runs"
                 .to_owned()
         }
         Conclusion::TooSeldom => {
-            "the old programs failed too seldom to tell. Raise --runs. If they are the host's own, \
-                                  check that they are still the old ones"
+            "the old programs failed too seldom to tell. Raise --runs. If they are installed on the host, check that \
+             they have not been replaced by the new ones"
                 .to_owned()
         }
     }

@@ -32,7 +32,7 @@ pub struct Follower {
 }
 
 pub(crate) fn lacks(state: &State, entry: u64) -> Error {
-    ErrorKind::Damaged.because(format!("the state of farm {} has gone back: it lacks entry {entry}", state.farm))
+    ErrorKind::Damaged.because(format!("the state of farm {} was rolled back: it lacks entry {entry}", state.farm))
 }
 
 /// Applies the entries that are listed, or as many as it can.

@@ -123,7 +123,7 @@ impl Containers {
 
 async fn set_rules(pod: &Pod, rules: &str) -> Result<()> {
     let has_nodes_network = pod.spec.as_ref().is_some_and(|spec| spec.host_network == Some(true));
-    ensure!(!has_nodes_network, "it has its node's network: cut its port with a partition");
+    ensure!(!has_nodes_network, "it has its node's network: block its port with a partition");
     for (_, pid) in Containers::of(pod).tasks("sandbox").await? {
         ask(&mut command(EXEC, &[node_of(pod), "nsenter", "--net", "--target", &pid, "nft", rules]), b"").await?;
     }

@@ -243,6 +243,6 @@ impl ChannelOutput {
 
 impl Drop for ChannelOutput {
     fn drop(&mut self) {
-        self.close("its caller closed it".to_owned());
+        self.close("its client closed it".to_owned());
     }
 }

@@ -26,7 +26,7 @@ impl World {
             || self.lineage.has_callers_fault(&self.plan.episode)
             || self.events.len() >= MAX_EVENTS
         {
-            Some("it is spread, or has met a caller's fault, or more faults than its record holds")
+            Some("it is spread, or has had a client's fault, or more faults than its record holds")
         } else if self.late_slots(now_ns).iter().any(is_reached) {
             Some("a fault or a packet has reached a member that starts later")
         } else if self.plan.episode.follow.is_none() && self.events.iter().any(is_late_boot) {

@@ -36,10 +36,10 @@ use std::{
 pub struct Search {
     /// An episode file or a Compose file. Its sweeps say which faults may be tried
     file: PathBuf,
-    /// The real time to look for. Shrinking what was found may take as long again
+    /// How much real time to search for. Shrinking the failures may take as long again
     #[arg(long = "for", value_name = "TIME", default_value = "10m", value_parser = units::parse_duration)]
     for_ns: u64,
-    /// Stop looking once this many branches have begun, if that is before --for is up
+    /// Stop looking once this many branches have started, if that is before --for is up
     #[arg(long, value_name = "N")]
     branches: Option<NonZeroU64>,
     /// Stop at the first failure, once it is shrunk
@@ -59,7 +59,7 @@ pub struct Shrink {
     /// The folder of results of a run that failed
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// The most real time to take. It then writes the smallest so far, and exits with 3
+    /// The most real time to take. It then writes the smallest failure so far, and exits with 3
     #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = units::parse_duration)]
     for_ns: u64,
     /// Write the new results to a folder in here
@@ -74,9 +74,10 @@ pub struct Retry {
     /// The folder of results of a run that failed
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// An episode file with the same members, and the programs that are to be mended
+    /// An episode file with the same members, and the fixed programs
     file: PathBuf,
-    /// How many runs the old programs get, and how many the new [default: 30, or up to 300 until it can tell, less those that cannot change the answer]
+    /// How many times to run the old programs, and how many times the new ones [default: 30, or up to 300 if the answer
+    /// is unclear; runs that cannot change the answer are skipped]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     runs: Option<u32>,
     /// The most real time to take
@@ -94,7 +95,7 @@ pub struct Retry {
 /// The flags that these commands share.
 #[derive(clap::Args)]
 struct Shared {
-    /// Replay each run from its boot, where a kept or stored trunk would serve
+    /// Replay each run from its boot, instead of starting from a cached base run
     #[arg(long)]
     fresh: bool,
     #[command(flatten)]
@@ -173,7 +174,7 @@ fn failed_run(path: &Path) -> Result<(ResultFolder, Record)> {
     let (_, record) = folder.record()?;
     match record.outcome.filter(|outcome| !matches!(outcome, Outcome::Fail | Outcome::Timeout)) {
         Some(outcome) => {
-            Err(Failure::bad_path(folder.path())(format!("its outcome is {}, which is no failure", word(outcome))))
+            Err(Failure::bad_path(folder.path())(format!("its outcome is {}, which is not a failure", word(outcome))))
         }
         None => Ok((folder, record)),
     }

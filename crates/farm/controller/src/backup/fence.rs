@@ -34,7 +34,7 @@ pub struct Fence<'a> {
 }
 
 pub fn restoring(is_partial: bool) -> Halt {
-    let why = "the farm is being restored. If that was cut short, run `lockstep restore` again".to_owned();
+    let why = "the farm is being restored. If the restore was interrupted, run `lockstep restore` again".to_owned();
     Halt { why, farm: None, is_partial, seen: None }
 }
 

@@ -55,7 +55,7 @@ impl Summary {
 
 fn no_farm() -> Error {
     ErrorKind::BadInput.because(
-        "the object store has no farm's state. One of an earlier release gets that when a controller starts on it",
+        "the object store has no farm's state. If an earlier release wrote the store, start a controller on it first",
     )
 }
 
@@ -71,7 +71,9 @@ fn check_whole(state: &State) -> Result<()> {
 
 pub async fn back_up(objects: &Objects, to: &Objects) -> Result<Summary> {
     if to.whole(CONTENTS).await?.is_some() || to.mark().await?.is_some() || !to.state().list("").await?.is_empty() {
-        return Err(ErrorKind::BadInput.because("there is a backup or a farm in that place already; choose a new one"));
+        return Err(
+            ErrorKind::BadInput.because("there is a backup or a farm in that location already; choose a new one")
+        );
     }
     let mut follower = Follower::new(objects.state());
     objects.expect_folder(objects.folder_now().await);

@@ -118,12 +118,12 @@ async fn vet(objects: &Objects, farm: FarmId, found: Option<State>) -> Result<St
 /// It changes nothing unless the backup is whole, and fits.
 pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     let stalls = Stalls::watch(objects).await;
-    let unfinished = || ErrorKind::BadInput.because("that place has no backup, or only one that was never finished");
+    let unfinished = || ErrorKind::BadInput.because("that location has no backup, or only one that was never finished");
     let fetch = || async { from.whole(CONTENTS).await?.ok_or_else(unfinished) };
     let Contents { mut state, objects: listed } =
         read_intact(fetch, |bytes| future::ready(unseal(CONTENTS, &bytes))).await?;
     if objects.whole(CONTENTS).await?.is_some() && objects.mark().await?.is_none() {
-        return Err(ErrorKind::BadInput.because("the place to restore into holds a backup; choose another"));
+        return Err(ErrorKind::BadInput.because("the location to restore into holds a backup; choose another"));
     }
     let reading = stalls.clone();
     let progress = move || _ = reading.note_progress();
@@ -166,7 +166,7 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
 }
 
 fn leave_twins(error: lockstep_api::Error) {
-    tracing::warn!(%error, "an earlier restore's twins are left for the next to delete");
+    tracing::warn!(%error, "cannot delete the duplicate copies of an earlier restore; the next restore will");
 }
 
 /// Has the farm go on from what its store still has.

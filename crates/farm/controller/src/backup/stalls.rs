@@ -40,8 +40,8 @@ impl Stalls {
             return Ok(());
         }
         Err(ErrorKind::Conflict.because(
-            "the restore has stood still for a minute or more while the farm went on, and so has not set it back. To \
-             give up what the farm has done meanwhile too, run it again",
+            "the restore stalled for a minute or more while the farm went on, so it has not rolled the farm back. To \
+             discard what the farm has done meanwhile too, run it again",
         ))
     }
 }

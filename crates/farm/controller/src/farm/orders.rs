@@ -100,7 +100,7 @@ impl Orders {
     pub fn take(&mut self, subject: Subject, term: u64, after: Option<Moment>) -> Result<()> {
         let last = self.last.get(&subject).copied().unwrap_or(self.forgotten);
         if after.is_some_and(|after| after.term != term || after.orders < last) {
-            let why = "another order or another leader has come since this request was made, so it was not obeyed";
+            let why = "another request or another leader has come since this request was made, so it was not obeyed";
             return Err(ErrorKind::Overtaken.because(why));
         }
         if self.last.len() >= MOST_KEPT {

@@ -139,7 +139,7 @@ async fn keep_telling(leader: &Leader, link: &Link) {
 
 async fn dial_back(Extension(leader): Leading, Path(stream): Path<u64>, upgrade: WebSocketUpgrade) -> Reply<Response> {
     let caller = leader.streams.lock().remove(&stream);
-    let caller = caller.ok_or_else(|| ErrorKind::NotFound.because("the stream's caller has gone"))?;
+    let caller = caller.ok_or_else(|| ErrorKind::NotFound.because("the stream's client has disconnected"))?;
     Ok(lean(upgrade).on_upgrade(async |socket| drop(caller.send(socket))))
 }
 

@@ -177,7 +177,7 @@ async fn get_episode(
 
 /// What a search has found
 ///
-/// It is as last stored, about a second ago. A finding's cluster can be read until a smaller one takes its place.
+/// It is as last stored, about a second ago. A finding's cluster can be read until a smaller failure replaces it.
 #[utoipa::path(get, path = "/v1/batches/{id}/search", params(BatchKey),
     responses((status = 200, body = SearchStatus), Failure))]
 async fn get_search(Extension(leader): Leading, BatchKey(key): BatchKey) -> Reply<Json<SearchStatus>> {

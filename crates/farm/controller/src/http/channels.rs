@@ -78,7 +78,8 @@ struct Command {
     /// The program and its arguments.
     #[param(min_items = 1)]
     arg: Vec<String>,
-    /// Tell of the exit as it happens, and of a cut of the output, in messages of their own. Otherwise a cut is told on standard error.
+    /// Report the exit as it happens, and any truncation of the output, in separate messages. Otherwise a truncation is
+    /// reported on standard error.
     #[serde(default)]
     exit_first: bool,
 }

@@ -163,7 +163,7 @@ async fn wait_for_cluster(Extension(leader): Leading, Extension(who): Asking, Id
     large_json(who.name_batch_of(leader.while_within_reach(id, Inspector::of(&leader).wait(id)).await?)).await
 }
 
-/// All that the report sums up, and the timeline
+/// A cluster's full record: the details behind its report, and the timeline
 #[utoipa::path(get, path = "/v1/clusters/{id}/record", params(Id), responses((status = 200, body = Record), Failure))]
 async fn get_record(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
     large_json(leader.while_within_reach(id, Inspector::of(&leader).record(id)).await?).await
@@ -197,7 +197,7 @@ async fn await_pause(
     large_json(who.name_batch_of(Steering::of(&leader).await_pause(id, until_ns).await?)).await
 }
 
-/// Let a cluster go on
+/// Resume a cluster
 #[utoipa::path(post, path = "/v1/clusters/{id}/resume", params(Id), request_body = ResumeRequest,
     responses((status = 200, body = Cluster), Failure))]
 async fn resume_cluster(
@@ -227,7 +227,7 @@ async fn fork_cluster(
     Ok(Json(copies))
 }
 
-/// Put a fault in force
+/// Inject a fault
 #[utoipa::path(post, path = "/v1/clusters/{id}/faults", params(Id), request_body = FaultRequest,
     responses((status = 200, body = Reading), Failure))]
 async fn apply_fault(

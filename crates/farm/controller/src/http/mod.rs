@@ -80,10 +80,10 @@ impl IntoResponses for Failure {
             (401, "The token is missing or wrong"),
             (403, "The token lacks the right"),
             (404, "No such thing exists"),
-            (409, "It does not suit the present state, or there is no room"),
+            (409, "The request conflicts with the current state, or there is no room"),
             (410, "What was stored is missing from the object store, or has been altered"),
-            (412, "It was overtaken after the moment that it names, and did nothing"),
-            (503, "A part of the farm is out of reach, and asking again may work"),
+            (412, "A later request overtook this one, which had no effect"),
+            (503, "Part of the farm is unreachable, and a retry may work"),
             (507, "The store is full"),
         ];
         let body = Content::new(Some(Ref::from_schema_name("Error")));
@@ -260,7 +260,8 @@ async fn refuse_unmarked_end(request: Request, next: Next) -> Reply<Response> {
     let has_length =
         response.body().size_hint().exact().is_some() || response.headers().contains_key(header::CONTENT_LENGTH);
     if lacks_chunks && !has_length {
-        let why = "this is a stream, and HTTP/1.0 cannot show that one was cut; in nginx, set `proxy_http_version 1.1`";
+        let why = "this is a stream, and HTTP/1.0 cannot show that a stream was truncated; in nginx, set \
+             `proxy_http_version 1.1`";
         Err(ErrorKind::BadInput.because(why))?;
     }
     Ok(response)

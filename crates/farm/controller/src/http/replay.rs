@@ -69,7 +69,7 @@ struct FilesQuery {
 
 /// A member's file or folder as a tar archive
 ///
-/// The cluster does not run meanwhile, and goes on as if nobody had asked.
+/// The cluster is paused meanwhile, and its run is not affected.
 #[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/files", params(Id, MemberPath, FilesQuery),
     responses((status = 200, content_type = "application/x-tar"), Failure))]
 async fn get_files(

@@ -37,7 +37,7 @@ async fn list_tokens(Extension(leader): Leading) -> Json<Vec<Token>> {
 
 /// Revoke a token
 ///
-/// Its open requests and streams are cut. The team's batches and clusters go on.
+/// Its open requests and streams are closed. The team's batches and clusters go on.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = String, Path)),
     responses((status = 200, body = Token), Failure))]
 async fn revoke_token(Extension(leader): Leading, Path(id): Path<String>) -> Reply<Json<Token>> {

@@ -184,7 +184,12 @@ impl Kind for Link {
         require!(mtu.is_none_or(|mtu| MTUS.contains(&mtu)), "link", "`mtu` is too small", "use 576 or more");
         require!(mtu.is_some() || !black_hole, "link", "`black_hole` needs an `mtu`", "add one such as mtu = 1400");
         require!(from != to, "link", "a link joins a member to itself", "name two members in `from` and `to`");
-        require!(bits_per_second != Some(0), "link", "`bandwidth` is zero", "use loss = 1 to cut the link");
+        require!(
+            bits_per_second != Some(0),
+            "link",
+            "`bandwidth` is zero",
+            "use loss = 1 to drop all of the link's packets"
+        );
         require!(bits_per_second <= Some(MAX_CAP_BYTES), "link", "`bandwidth` is too high", "use up to 1000Gbit/s");
         check_share("link", "loss", loss)?;
         check_share("link", "duplicate", duplicate)?;

@@ -119,7 +119,7 @@ impl Kind for Partition {
 
     fn check(&self) -> Result<(), Invalid> {
         let Self { sides, port, .. } = self;
-        require!(*port != Some(0), "port", "`port` cannot be 0", "leave it out to cut every port");
+        require!(*port != Some(0), "port", "`port` cannot be 0", "leave it out to block every port");
         require!(
             port.is_none() || self.protocol != Some(Protocol::Icmp),
             "port",
@@ -143,7 +143,7 @@ impl Kind for Partition {
         require!(
             !sets.contains(&everyone),
             "partition",
-            "one side holds every member of the others, so the partition cuts nothing",
+            "one side holds every member of the others, so the partition separates nothing",
             "members that share a side reach each other"
         );
         Ok(())

@@ -161,7 +161,7 @@ impl Pods {
         require!(
             namespace.iter().all(|name| (1..=63).contains(&name.len()) && name.chars().all(is_in_names)),
             "pods",
-            "`namespace` is no name of a namespace",
+            "`namespace` is not a valid name for a namespace",
             "use up to 63 small letters, digits and `-`, or leave it out for all namespaces"
         );
         check_share("pods", "loss", loss).and(check_duration("pods", latency_ns))?;

@@ -23,7 +23,7 @@ use std::{
 pub struct KubernetesTable {
     /// The cluster's name, as with kind's --name. Default: that in the kind file, or "kind".
     name: Option<At<String>>,
-    /// A kind file, in place of `workers` and `control_planes`.
+    /// A kind configuration file, instead of `workers` and `control_planes`.
     config: Option<At<PathBuf>>,
     /// How many workers. With none, the control planes take pods. Default: 0.
     workers: Option<At<Word>>,
@@ -31,7 +31,7 @@ pub struct KubernetesTable {
     control_planes: Option<At<Word>>,
     /// The release of Kubernetes, such as "1.34.3".
     version: Option<At<String>>,
-    /// An archive that `lockstep node-image` has built, or its name in a registry, in place of `version`.
+    /// An archive that `lockstep node-image` has built, or its name in a registry, instead of `version`.
     node_image: Option<At<PathBuf>>,
     /// Further releases that each node has, and to which /lockstep/upgrade takes it.
     #[serde(default)]
@@ -57,7 +57,7 @@ pub struct KubernetesTable {
     /// What the test and its steps fetch. Each is fetched on this machine, once, and served to them.
     #[serde(default)]
     urls: Vec<At<String>>,
-    /// Further places at which the test has Lockstep's `kind`, such as "bin/kind".
+    /// Further paths at which the test finds Lockstep's `kind`, such as "bin/kind".
     #[serde(default)]
     kind_paths: Vec<At<String>>,
     /// What to install before the test, in order.

@@ -168,7 +168,7 @@ fn read_text(path: &Path) -> Result<String, FileError> {
         let most = units::format_size(most_bytes);
         return Err(refuse(
             format!("it is over {most}"),
-            "keep data in `files`, and draw many branches with a [[sweep]]",
+            "keep data in `files`, and generate many branches with a [[sweep]]",
         ));
     }
     String::from_utf8(bytes).map_err(|error| refuse(format!("it is not UTF-8: {error}"), "save it as UTF-8"))

@@ -69,7 +69,7 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
     if !sweep.actions.contains(&SweepAction::Signal) && sweep.expected {
         return Err(Invalid::new(
             "expected",
-            "the sweep draws no signal",
+            "the sweep has no signal faults",
             "list some `processes`, or remove `expected`",
         ))
         .within(table);
@@ -105,7 +105,7 @@ pub fn branch(table: &SweepTable, sweep: &Sweep, episode: &Episode, number: u16)
         let span = sweep.draw(&mut random, &spans, episode.fork_at_ns.unwrap_or(0), episode);
         spans.push(span.ok_or_else(|| {
             let message = "the sweep finds no fault that would leave the file's own faults as they are";
-            Invalid::new("members", message, "draw for other `members`, or move those faults out of its time")
+            Invalid::new("members", message, "list other `members`, or move those faults out of its time")
         })?);
     }
     let mut faults = Span::flatten(&spans);

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 #[serde(deny_unknown_fields)]
 #[schemars(title = "Lockstep episode")]
 pub struct EpisodeFile {
-    /// Files that this one is laid over. Their members, faults, branches and sweeps come first.
+    /// Episode files to include. Their members, faults, branches and sweeps come first.
     #[expect(dead_code, reason = "the files are joined before this is read")]
     include: Option<OneOrMany<PathBuf>>,
     /// Names the folder of results. Default: the file's stem.
@@ -29,9 +29,10 @@ pub struct EpisodeFile {
     pub limit: Option<Duration>,
     /// The most real time for one episode, which then ends as incomplete. Default: none.
     pub real_limit: Option<Duration>,
-    /// The real time for which a cluster from `start` or `fork` waits for a silent host, before it fails. Default: 10m.
+    /// The real time for which a cluster from `start` or `fork` waits for an unreachable host, before it fails. Default: 10m.
     pub patience: Option<Duration>,
-    /// All chance comes from it. Each repeat and branch derives its own. Default: drawn, and reported.
+    /// The seed of all randomness. Each repeat and branch derives its own seed from it. Default: a random seed, which
+    /// is reported.
     pub seed: Option<u64>,
     /// The date at cluster time 0, such as "2027-01-05T12:00:00Z". Default: now.
     pub date: Option<Date>,
@@ -48,7 +49,8 @@ pub struct EpisodeFile {
     pub slack: Option<Duration>,
     /// The one-way delay between members. It is never below the base latency, which is the default.
     pub latency: Option<Duration>,
-    /// The one-way delays between zones, as in east = { west = "30ms" }. Each holds both ways, unless the way back is given too.
+    /// The one-way delays between zones, as in east = { west = "30ms" }. Each applies in both directions, unless the
+    /// reverse is given too.
     #[serde(default)]
     pub zones: BTreeMap<String, BTreeMap<String, Duration>>,
     /// Place the members on exactly this many hosts.
@@ -63,7 +65,7 @@ pub struct EpisodeFile {
     /// Capture the packets between members.
     #[serde(default)]
     pub pcap: bool,
-    /// Patterns of assertions that are known to break. They fail nothing, and the run goes on.
+    /// Patterns of assertions that are known to fail. They do not fail the episode, and the run continues.
     #[serde(default)]
     pub mute: Vec<String>,
     /// Run once to this cluster time, then fork the cluster for each branch. Other episodes may share the run so far, with its faults.
@@ -74,20 +76,21 @@ pub struct EpisodeFile {
     pub setup_wait: Option<Duration>,
     /// How long test templates run once set-up is complete. Default: 2m for Compose services with no verdict member.
     pub duration: Option<Duration>,
-    /// Nobody chose the `duration`, so lasting that long is no test. Lockstep writes this into `branch.toml`.
+    /// The `duration` is a default, so running for that long does not count as a test. Lockstep writes this into
+    /// `branch.toml`.
     #[serde(default)]
     pub default_duration: bool,
-    /// A Compose file, or several that are laid over each other. Each service is a member.
+    /// A Compose file, or several that are merged in order. Each service is a member.
     pub compose: Option<At<Listed<PathBuf>>>,
-    /// The profiles of the Compose file that are on.
+    /// The profiles of the Compose file to enable.
     #[serde(default)]
     pub profiles: Vec<String>,
-    /// What a Compose file cannot say of its services.
+    /// Settings for services that a Compose file cannot express.
     #[serde(default)]
     pub service: BTreeMap<String, At<ServiceTable>>,
     pub kubernetes: Option<At<KubernetesTable>>,
     pub test: Option<At<TestTable>>,
-    /// Become these branches at these times, with no copy made. Lockstep writes it when it spells out a branch.
+    /// Continue as these branches at these times, without a fork. Lockstep writes this into `branch.toml`.
     #[serde(default)]
     pub as_branch: Vec<ForkPointTable>,
     /// The cluster's machines, in address order.
@@ -99,7 +102,7 @@ pub struct EpisodeFile {
     /// Continuations after `fork_at`, each with its own verdict.
     #[serde(default)]
     pub branch: Vec<At<BranchTable>>,
-    /// Branches whose faults are drawn from a seed.
+    /// Branches with random faults, generated from a seed.
     #[serde(default)]
     pub sweep: Vec<At<SweepTable>>,
 }
@@ -112,10 +115,10 @@ pub struct ForkPointTable {
     /// How many of the faults at that very time come before the fork.
     #[serde(default)]
     pub after_faults: u32,
-    /// A caller made the copy, so members do not read its name.
+    /// A client made the copy, so members do not read its name.
     #[serde(default)]
     pub unnamed: bool,
-    /// The seed from which the branch derives its own, if its trunk was booted for another episode.
+    /// The seed from which the branch derives its own, if its base run was booted for another episode.
     pub seed: Option<u64>,
     /// For each member, how many numbers it gets from `get_random()` before this fork changes them, whenever that is.
     pub draws: Option<BTreeMap<String, u64>>,
@@ -127,17 +130,17 @@ pub enum WarpMode {
     /// Skip idle time. No timer is early or late.
     #[default]
     Jump,
-    /// The stock clock.
+    /// Skip nothing: idle time passes in real time.
     Off,
     /// Timers may be late by `slack`, so that one warp serves several.
     Slack,
 }
 
-/// One machine, or `count` like ones.
+/// One machine, or `count` identical machines.
 #[derive(Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MemberTable {
-    /// Also its host name.
+    /// The member's name, which is also its host name.
     pub name: String,
     /// Makes this many members, named NAME0, NAME1 and so on. It may be a variable, as in "{nodes}".
     pub count: Option<Word>,
@@ -183,7 +186,7 @@ pub struct MemberTable {
     /// The episode ends when all verdict members have exited, and passes if all exited 0.
     #[serde(default)]
     pub verdict: bool,
-    /// Otherwise its command's own non-zero exit or fatal signal fails the episode.
+    /// Let its command crash. Without this, a non-zero exit or a fatal signal that no fault caused fails the episode.
     #[serde(default)]
     pub may_crash: bool,
     /// When its command is started again after it ends: "no", "always", "on-failure" or "on-failure:3". Default: "no".
@@ -195,10 +198,12 @@ pub struct MemberTable {
     pub image_name: Option<String>,
     /// What a Compose file said of it. Lockstep writes it when it spells out a run.
     pub service: Option<Box<Service>>,
-    /// Machines that run in its place first, one after another. Lockstep writes them for the install of a [kubernetes] table.
+    /// Machines that run before the member, in its place, one after another. Lockstep writes them for the install of a
+    /// [kubernetes] table.
     #[serde(default)]
     pub step: Vec<StepTable>,
-    /// Keep the run before its start and after each step, for other episodes. Lockstep writes it for a [kubernetes] table.
+    /// Cache the run before the member's start and after each step, for other episodes. Lockstep writes it for a
+    /// [kubernetes] table.
     #[serde(default)]
     pub stages: bool,
     /// How to tell whether it has a role, by the role's name. A fault can name a role in place of a member.
@@ -207,7 +212,8 @@ pub struct MemberTable {
     /// Faults of your own, by name, for `run` and for sweeps.
     #[serde(default)]
     pub actions: BTreeMap<String, OwnAction>,
-    /// It is no part of the system under test, so a sweep or a search hits it only if that names it.
+    /// The member is not part of the system under test, so a sweep or a search injects faults into it only if the sweep
+    /// names it.
     #[serde(default)]
     pub bystander: bool,
 }
@@ -216,13 +222,13 @@ pub struct MemberTable {
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "MemberStepTable")]
 pub struct StepTable {
-    /// Keep the run after this step. Default: true.
+    /// Cache the run after this step. Default: true.
     pub keep: Option<bool>,
     /// A member of the same name.
     pub machine: MemberTable,
 }
 
-/// But for `spared`, these keys mean what they do for any member.
+/// Except for `spared`, these keys mean what they do for any member.
 #[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ServiceTable {
@@ -247,7 +253,7 @@ pub struct FaultTable {
     /// The cluster time.
     #[schemars(required)]
     pub at: Option<Duration>,
-    /// Power this member off. Its peers get silence, and its disk stays.
+    /// Power this member off. Its peers get no replies, and its disk stays.
     pub kill: Option<At<String>>,
     /// Power this member off if it is on, and boot it again on the same disk.
     pub restart: Option<At<String>>,
@@ -257,7 +263,7 @@ pub struct FaultTable {
     pub relaunch: Option<At<String>>,
     /// Stop this member, its network stack too. Its clock goes on.
     pub freeze: Option<At<String>>,
-    /// Let a frozen member go on.
+    /// Resume a frozen member.
     pub thaw: Option<At<String>>,
     /// Drop packets between these sides, beside any earlier partitions. Members on no side reach all, and one on two sides is a bridge.
     pub partition: Option<Vec<Vec<At<String>>>>,
@@ -273,7 +279,7 @@ pub struct FaultTable {
     pub refuse: bool,
     /// Reset this member's open TCP connections, at both ends.
     pub reset: Option<At<String>>,
-    /// Replace what becomes of a member's name lookups.
+    /// Make a member's name lookups slow, stale or fail. It replaces any earlier `lookup` fault.
     pub lookup: Option<LookupTable>,
     /// Give this member another IPv4 address. If it is on, it loses power and boots again.
     pub readdress: Option<At<String>>,
@@ -288,7 +294,7 @@ pub struct FaultTable {
     pub disk: Option<DiskTable>,
     /// Give this member a blank disk. If it is on, it loses power and boots again.
     pub wipe: Option<At<String>>,
-    /// Flip bits in a member's files, or cut one short.
+    /// Flip bits in a member's files, or truncate one.
     pub corrupt: Option<CorruptTable>,
     /// Send this member's processes TERM, or stop a service as Docker does. Then flush its disk and power it off.
     pub shutdown: Option<At<String>>,
@@ -308,26 +314,26 @@ pub struct FaultTable {
     pub pods: Option<PodsTable>,
     /// End the fault after this long, and leave all others.
     pub lasting: Option<Duration>,
-    /// It alone decides which of equal members or pods are chosen. Default: the run's seed does.
+    /// The seed that chooses among equal members or pods. Default: the run's seed.
     pub seed: Option<u32>,
     /// With `signal`: it may reach a verdict member or a test command, and a command may take 90s to end for it.
     #[serde(default)]
     pub expected: bool,
     /// With `kill` or `restart`: drop all writes that are not yet written back, or keep all. Default: the seed chooses.
     pub lose_unsynced: Option<bool>,
-    /// Lay this `partition`, `link`, `disk`, `throttle` or `lookup` over whatever else is in force, and replace nothing.
+    /// Add this `partition`, `link`, `disk`, `throttle` or `lookup` to the active faults, instead of replacing them.
     #[serde(default)]
     pub add: bool,
-    /// Take away this very fault, which was added or chose its targets, and leave the others.
+    /// End only this fault, which was added with `add` or chose its own targets. Other faults stay active.
     #[serde(default)]
     pub remove: bool,
     /// The episode can pass though this fault came too late, or found nothing to act on.
     #[serde(default)]
     pub optional: bool,
-    /// A sweep or a search drew it. Lockstep writes this into `branch.toml`.
+    /// It is a random fault from a sweep or a search. Lockstep writes this into `branch.toml`.
     #[serde(default)]
     pub drawn: bool,
-    /// It is left out if this many drawn faults are still in force. Lockstep writes this into `branch.toml`.
+    /// It is skipped if this many random faults are still active. Lockstep writes this into `branch.toml`.
     pub overlap: Option<u16>,
 }
 
@@ -337,14 +343,14 @@ pub struct FaultTable {
 pub struct BranchTable {
     /// Its episode is named EPISODE.NAME.
     pub name: String,
-    /// Which boot it grows from, counted from 0.
+    /// Which base run it is forked from, counted from 0.
     #[serde(default)]
     pub trunk: u16,
     #[serde(default)]
     pub fault: Vec<At<FaultTable>>,
 }
 
-/// Branches whose faults are drawn from a seed.
+/// Branches with random faults, generated from a seed.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SweepTable {
@@ -353,18 +359,19 @@ pub struct SweepTable {
     /// How many branches. A search ignores it.
     #[serde(default = "default_count")]
     pub count: u16,
-    /// The same seed draws the same faults.
+    /// The same seed generates the same faults.
     #[serde(default)]
     pub seed: u64,
     /// How many faults each branch gets. Default: 1, and a search chooses.
     pub faults: Option<u16>,
-    /// The most faults in force at once. Default: 1.
+    /// The most faults that are active at once. Default: 1.
     pub overlap: Option<u16>,
-    /// How many separate boots the branches grow from. Default: one for every 50.
+    /// How many base runs, each with its own boot, the branches are forked from. Default: one for every 50.
     pub trunks: Option<u16>,
-    /// What to draw from. Default: kill, freeze and partition, with signal, port, corrupt and cut if they have something to draw from.
+    /// The kinds of fault to choose from. Default: kill, freeze and partition, with signal, port, corrupt and cut if
+    /// their `processes`, `ports` or `paths` are given.
     pub actions: Option<Vec<SweepAction>>,
-    /// Whom to draw from: members, or the name of a table with a `count`. Default: all without a verdict.
+    /// The members to choose from: members, or the name of a table with a `count`. Default: all without a verdict.
     pub members: Option<Vec<At<String>>>,
     /// Each fault hits all of `members` that are in one zone, and partitions run between zones.
     #[serde(default)]
@@ -387,24 +394,25 @@ pub struct SweepTable {
     /// Regular expressions for known failures' messages. A search counts those, and neither shrinks them nor fails for them.
     #[serde(default)]
     pub mute: Vec<String>,
-    /// The names of the processes that the action `signal` is drawn for.
+    /// The names of the processes that the action `signal` chooses from.
     #[serde(default)]
     pub processes: Vec<String>,
-    /// The ports that the action `port` cuts, one at a time.
+    /// The ports that the action `port` blocks, one at a time.
     #[serde(default)]
     pub ports: Vec<u16>,
-    /// The guest paths, with `*`, that the actions `corrupt` and `cut` are drawn for.
+    /// The guest paths, with `*`, that the actions `corrupt` and `cut` choose from.
     #[serde(default)]
     pub paths: Vec<String>,
-    /// The files or folders that faults of a disk are drawn for, one at a time. Default: the whole disk.
+    /// The files or folders that disk faults choose from, one at a time. Default: the whole disk.
     #[serde(default)]
     pub disk_paths: Vec<String>,
     /// Whom each fault hits, as chosen when it comes due: "one", "minority", "majority", "all", a role, or both as in "one follower".
     pub pick: Option<OneOrMany<String>>,
-    /// Labels such as "app=db". The sweep then draws faults for those pods. Default `actions`: delete, evict, kill, freeze, partition and link.
+    /// Labels such as "app=db". The sweep then injects faults into those pods. Default `actions`: delete, evict, kill,
+    /// freeze, partition and link.
     #[serde(default)]
     pub pods: Vec<String>,
-    /// That of `pods`. Default: all namespaces.
+    /// The namespace of `pods`. Default: all namespaces.
     pub namespace: Option<String>,
     /// Tells drivers when a branch's faults are over, so that they can check and exit. That saves the rest of the run, and
     /// would miss a failure that comes later, so it is off by default. Use it where `explain` shows a long time after

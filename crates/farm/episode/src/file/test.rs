@@ -28,13 +28,13 @@ pub struct TestTable {
     /// Give each test a fork of its own.
     #[serde(default)]
     pub each: bool,
-    /// What the command is, if that does not show: "go", "ginkgo", "pytest" or "cargo".
+    /// The test runner, if the command does not show it: "go", "ginkgo", "pytest" or "cargo".
     #[schemars(with = "Option<String>")]
     runner: Option<Runner>,
     /// A command that prints a test's name on each line. `command` then gets one of them as its last argument.
     #[serde(default)]
     list: Vec<String>,
-    /// Further programs of your shell for it to have.
+    /// Further programs from your shell's PATH that the test needs.
     #[serde(default)]
     tools: Vec<String>,
     /// The variables of your shell that it gets. Results hold their values.
@@ -45,7 +45,8 @@ pub struct TestTable {
     /// Environment variables.
     #[serde(default)]
     env: BTreeMap<String, String>,
-    /// Further files and folders for it to see in their places: those that git ignores, and those outside the folder.
+    /// Further files and folders that the test sees at their usual paths: those that git ignores, and those outside the
+    /// folder.
     #[serde(default)]
     pub inputs: Vec<At<PathBuf>>,
     /// These keys mean what they do for any member.

@@ -9,8 +9,8 @@ const SIGNIFICANCE: f64 = 0.05;
 /// Going on until the figures look good gives chance so many tries.
 const LOOKS: f64 = 8.0;
 const ROUNDING: f64 = 1e-9;
-const NO_PLAN: &str = "these results lack the failed branch's whole plan, which `plan.json` has; make the failure again \
-                       with `lockstep run` or `search` of the old programs, and retry that";
+const NO_PLAN: &str = "these results lack `plan.json`, which lists all the faults of the failed branch; reproduce \
+     the failure with `lockstep run` or `search` of the old programs, and retry those results";
 
 impl Retry {
     pub fn status(&self) -> Retried {
@@ -73,7 +73,8 @@ impl Retry {
             after.no_verdict_reason = Some(why);
             Conclusion::NoVerdict
         } else if let Some(times) = self.margins.unexcused() {
-            let advice = "if no fault may come then, say when they may with `fork_at` and a sweep's `gap`";
+            let advice =
+                "if faults are not allowed at those times, set `fork_at` and a sweep's `gap` to say when they are";
             after.no_verdict_reason = Some(format!("they fail that way with the faults at {times}; {advice}"));
             Conclusion::NoVerdict
         } else if file.no_verdict > 0 {

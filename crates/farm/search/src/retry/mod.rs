@@ -518,7 +518,8 @@ impl Retry {
                 None
             }
             (Some(_), ..) => {
-                let advice = "if no fault may come then, raise `fork_at`, or give the checks the run's last quarter";
+                let advice = "if faults are not allowed at those times, raise `fork_at`, or move the checks to the \
+                     last quarter of the run";
                 let why = format!(
                     "they fail that way with the faults at {times}, which the old ones do not pass either; {advice}"
                 );

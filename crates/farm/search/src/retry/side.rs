@@ -131,13 +131,13 @@ impl Side {
         let is_off = |[all, found]: [u64; 2], [old_all, old_found]: [u64; 2]| 2 * found * old_all < old_found * all;
         let is_lost = |(nth, own): &(&usize, &[u64; 2])| old.aims.get(nth).is_some_and(|old| is_off(**own, *old));
         if let Some((nth, _)) = self.aims.iter().find(is_lost) {
-            let advice = "keep that line's words, and its time to within 5 s or what the sweep allows";
+            let advice = "keep the wording of that log line, and keep its time within 5 s or what the sweep allows";
             return Some(format!("fault {} seldom found the line that it followed; {advice}", nth + 1));
         }
         // A line that the old programs print at any time says nothing by moving.
         let has_moved = |(own, old): (&[u64; 2], &[u64; 2])| 10 * old[1] >= 9 * old[0] && is_off(*own, *old);
         let mut reaches = self.reaches.iter().filter_map(|(nth, own)| Some((nth, own, old.reaches.get(nth)?)));
         let (nth, ..) = reaches.find(|(_, own, old)| own.iter().zip(*old).any(has_moved))?;
-        Some(format!("a line that came before fault {} has moved further than the fault may follow it", nth + 1))
+        Some(format!("a line that came before fault {} has moved too far in time for the fault to follow it", nth + 1))
     }
 }

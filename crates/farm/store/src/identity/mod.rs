@@ -87,7 +87,7 @@ pub fn check_against(state: &State, seen: Position, place: &str) -> Result<()> {
     if state.follows(seen) || farm != state.farm && has_forgotten(state, farm) {
         Ok(())
     } else if farm == state.farm {
-        let why = format!("the state of farm {farm} has gone back: it lacks entry {entry}, which was served {place}");
+        let why = format!("the state of farm {farm} was rolled back: it lacks entry {entry}, which was served {place}");
         Err(ErrorKind::Unavailable.because(format!("{why}. {GONE_BACK}")))
     } else {
         Err(refusal(format!("farm {farm} was last served {place}"), farm, Some(state.farm)))
@@ -190,11 +190,11 @@ impl Identity {
             _ if self.seen().any(|(seen, _)| self.forgotten.contains(&seen.farm)) => Ok(()),
             Ok(left) if left <= LONGEST_LEAVE => Ok(()),
             Ok(_) => Err(ErrorKind::BadInput.because(
-                "the store has no farm, and --new-farm names a day to come; write today's date, as `date -I` does",
+                "the store has no farm, and --new-farm names a future date; write today's date, as `date -I` does",
             )),
             Err(_) => Err(ErrorKind::Unavailable.because(
-                "the store has no farm. Something is not mounted, is wrongly named, or has to be restored. To begin a \
-                 new farm there, add `--new-farm YYYY-MM-DD` with today's date",
+                "the store has no farm. A disk may not be mounted, the store's name may be wrong, or the store may \
+                 need a restore. To start a new farm there, add `--new-farm YYYY-MM-DD` with today's date",
             )),
         }
     }
@@ -293,7 +293,9 @@ impl Identity {
     /// Waits no longer than this, and not at all while an earlier write hangs, so that a stalled disk stops no farm.
     pub async fn write_notes_within(&self, patience: Duration) {
         if !self.is_stalled.load(Relaxed) && tokio::time::timeout(patience, self.write_notes()).await.is_err() {
-            tracing::warn!("the disk of this controller's note has stalled, so commits are confirmed without it");
+            tracing::warn!(
+                "the disk of this controller's marker file has stalled, so commits are confirmed without it"
+            );
             self.is_stalled.store(true, Relaxed);
         }
     }
@@ -322,8 +324,8 @@ pub fn refusal(sign: String, farm: FarmId, held: Option<FarmId>) -> Error {
         None => ("is missing or empty".to_owned(), "start anew"),
     };
     ErrorKind::Unavailable.because(format!(
-        "{sign}, but the store {store}. Something is not mounted, is wrongly named, or has to be restored. To give up \
-         farm {farm} and {way_on}, add `--forget-farm {farm}`"
+        "{sign}, but the store {store}. A disk may not be mounted, the store's name may be wrong, or the store may \
+         need a restore. To give up farm {farm} and {way_on}, add `--forget-farm {farm}`"
     ))
 }
 

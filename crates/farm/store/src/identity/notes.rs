@@ -123,7 +123,7 @@ impl Notes {
         for file in self.folders.iter().filter(|folder| is_own(folder)).flat_map(|folder| self.files(folder)) {
             let refuse = |why: String| {
                 let help = "If the farm's disks are mounted, delete it";
-                ErrorKind::BadInput.because(format!("cannot read the note {}: {why}. {help}", file.display()))
+                ErrorKind::BadInput.because(format!("cannot read the marker file {}: {why}. {help}", file.display()))
             };
             let note: Note = match fs::read(&file) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
@@ -152,7 +152,7 @@ impl Notes {
         let Some(point) = self.resolved().and_then(|path| mounts::awaited_above(&path)) else { return Ok(()) };
         let (place, point) = (&self.place, point.display());
         Err(ErrorKind::Unavailable.because(format!(
-            "no farm is begun in {place}, since {point} is not mounted, though /etc/fstab or a mount unit names it"
+            "no farm is started in {place}, since {point} is not mounted, though /etc/fstab or a mount unit names it"
         )))
     }
 
@@ -201,8 +201,8 @@ impl Notes {
 
     fn unwritable(&self) -> lockstep_api::Error {
         ErrorKind::BadInput.because(format!(
-            "cannot note which farm is in {}, and so cannot tell a new farm from a disk that is not mounted. Set \
-             XDG_STATE_HOME to a lasting folder elsewhere, which this user can write to",
+            "cannot write the marker file that says which farm is in {}, and so cannot tell a new farm from a disk \
+             that is not mounted. Set XDG_STATE_HOME to a persistent folder elsewhere, which this user can write to",
             self.place
         ))
     }

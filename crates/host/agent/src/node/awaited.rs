@@ -43,7 +43,7 @@ pub struct Awaited {
 }
 
 pub fn cut_by_move() -> Error {
-    ErrorKind::Unavailable.because("the connection was cut, since its cluster had to move to another host")
+    ErrorKind::Unavailable.because("the connection was closed, since its cluster had to move to another host")
 }
 
 impl Streams {
@@ -81,7 +81,7 @@ impl Awaited {
 impl Node {
     pub(super) fn check_no_streams(&self, id: ClusterId) -> Result<()> {
         match self.state.lock().parts.get(&id).is_some_and(|held| !held.streams.open.is_empty()) {
-            true => Err(ErrorKind::Conflict.because("a caller's command, connection or download is open")),
+            true => Err(ErrorKind::Conflict.because("a client's command, connection or download is open")),
             false => Ok(()),
         }
     }

@@ -54,7 +54,7 @@ impl Node {
             let was_running = stops.is_empty();
             stops = join_all(whole.into_iter().map(stop)).await.into_iter().flatten().collect();
             if was_running && !stops.is_empty() {
-                tracing::warn!(clusters = stops.len(), "cut off from the farm, so its clusters stand still");
+                tracing::warn!(clusters = stops.len(), "cut off from the farm, so its clusters are paused");
             }
         }
     }

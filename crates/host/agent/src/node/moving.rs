@@ -106,7 +106,7 @@ impl Node {
         let held = state.parts.get(&id).ok_or_else(ended)?;
         // Its new host would take the next of those points for its fork.
         if held.is_trunk && held.ties.has_points_ahead() {
-            return Err(ErrorKind::Conflict.because("it is on its way to a trunk that this host will keep"));
+            return Err(ErrorKind::Conflict.because("it is on its way to a base run that this host will cache"));
         }
         if held.is_copy {
             spec.episode.stop_following();

@@ -561,6 +561,6 @@ pub(super) async fn remove_part(part: Part, folder: impl AsRef<Path>) {
 /// Says whether it has gone.
 pub(super) async fn remove_folder(folder: impl AsRef<Path>) -> bool {
     let error = tokio::fs::remove_dir_all(&folder).await.err().filter(|error| error.kind() != io::ErrorKind::NotFound);
-    let warn = |error: &io::Error| tracing::warn!(folder = %folder.as_ref().display(), %error, "cannot delete a part's folder");
+    let warn = |error: &io::Error| tracing::warn!(folder = %folder.as_ref().display(), %error, "cannot delete a shard's folder");
     error.inspect(warn).is_none()
 }

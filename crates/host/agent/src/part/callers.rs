@@ -248,7 +248,7 @@ impl Callers {
             || books.stops.has_callers()
             || self.leases.iter().any(|(id, lease)| lease.is_fork_stop && *id != fork_stop)
         {
-            return refused("it is busy with a caller's request");
+            return refused("it is busy with a client's request");
         }
         self.leases.remove(&fork_stop);
         Ok(())
@@ -439,7 +439,7 @@ impl Callers {
         match self.admit(books, member, &to) {
             Ok(slot) => {
                 let how = if matches!(to, ChannelTarget::Connect { .. }) { "forward" } else { "exec" };
-                let reason = format!("a caller reached into {} with `{how}`", books.world.members[slot].record.name);
+                let reason = format!("a client reached into {} with `{how}`", books.world.members[slot].record.name);
                 books.recorder.bar(books.barrier.now_ns(), reason);
                 self.entering.push(Entering::Channel { slot, to, visits, answer });
             }

@@ -48,7 +48,7 @@ impl Batches<'_> {
             record.end(Cause::Early, "it ended before its fork");
         }
         if queue.open_mut(slot)?.can_spare(cluster, loss.as_ref()) {
-            tracing::info!(%cluster, batch = id, reason = record.reason, "a trunk's replica was lost");
+            tracing::info!(%cluster, batch = id, reason = record.reason, "a base run's replica was lost");
             self.leader.discard(farm, cluster, Vec::new());
             return None;
         }

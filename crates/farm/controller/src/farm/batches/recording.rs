@@ -1,4 +1,4 @@
-//! Storing a trunk's recording, so that other hosts can follow it.
+//! Storing a base run's recording, so that other hosts can follow it.
 
 use crate::farm::{
     clusters::inspector::Inspector,
@@ -19,7 +19,7 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
             let record = Inspector::of(&task).record(head).await?;
             Ok(match record.not_replayable {
                 Some(reason) => {
-                    tracing::info!(batch, reason, "a trunk cannot be replayed, so its branches stay on its hosts");
+                    tracing::info!(batch, reason, "a base run cannot be replayed, so its branches stay on its hosts");
                     Recording::Impossible
                 }
                 None => {
@@ -40,7 +40,7 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
                 before
             }
             Err(error) => {
-                tracing::warn!(batch, %error, "cannot store a trunk's recording");
+                tracing::warn!(batch, %error, "cannot store a base run's recording");
                 Recording::Impossible
             }
         };

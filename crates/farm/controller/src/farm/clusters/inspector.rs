@@ -103,7 +103,7 @@ impl<'a> Inspector<'a> {
         status.iter_mut().flat_map(|it| &mut it.report).for_each(|it| self.leader.farm().health.add_notices(it));
         status.map_err(|error| match batch {
             Some(batch) if error.kind == ErrorKind::NotFound => error.kind.because(format!(
-                "cluster {id} has gone with no verdict of its own, as a trunk or a lost attempt does; \
+                "cluster {id} has gone with no verdict of its own, as a base run or a lost attempt does; \
                  `lockstep collect {batch}` gives its batch's results"
             )),
             _ => error,

@@ -83,7 +83,7 @@ impl<'a> Steering<'a> {
         let batch = farm.clusters.get(&id).filter(|cluster| cluster.is_trunk()).and_then(Cluster::batch);
         batch.map_or(Ok(()), |batch| {
             Err(ErrorKind::Conflict
-                .because(format!("cluster {id} is a trunk of batch {batch}, and so can only be read")))
+                .because(format!("cluster {id} is a base run of batch {batch}, and so can only be read")))
         })
     }
 
@@ -197,7 +197,7 @@ impl<'a> Steering<'a> {
             episode.members.iter().any(|member| lockstep_episode::Programs::may_be_elsewhere(member, &refusal.message));
         match farm.hosts.iter().find(|(name, host)| is_out(host) && !unfit.contains(name)) {
             Some((_, host)) if is_hosts_own && unfit.len() < MOST_UNFIT => {
-                ErrorKind::NoRoom.because(format!("{refusal}. There is no place for it on {}", host.why_closed()))
+                ErrorKind::NoRoom.because(format!("{refusal}. There is no room for it on {}", host.why_closed()))
             }
             _ => refusal,
         }

@@ -43,10 +43,10 @@ pub fn make_way(leader: &Arc<Leader>, farm: &mut Farm, keepers: &[String]) {
     }
     let before_caller = farm.idle_trunks(farm.plan.kept_for_caller.iter().copied()).into_iter().map(|(trunk, _)| trunk);
     if let Some(trunk) = before_caller.max_by_key(|trunk| farm.clusters[trunk].placed) {
-        tracing::info!(cluster = %trunk, "a paused trunk gives way to a caller's cluster that must move");
+        tracing::info!(cluster = %trunk, "a paused base run is evicted for a client's cluster that must move");
         leader.discard(farm, trunk, Vec::new());
     } else if let Some((trunk, keeper)) = farm.trunk_in_the_way(keepers) {
-        tracing::info!(cluster = %trunk, batch = keeper, "a paused trunk gives way");
+        tracing::info!(cluster = %trunk, batch = keeper, "a paused base run is evicted");
         leader.discard(farm, trunk, Vec::new());
     }
     farm.agenda.is_making_way = true;

@@ -33,7 +33,7 @@ pub async fn arrive(leader: &Leader, id: ClusterId) {
 
 /// Hears of each trunk that a cluster leaves on its way. One that follows a recording has left its trunks by its launch.
 pub async fn await_trunks(leader: &Leader, id: ClusterId, prefix: &Prefix) {
-    let refused = |error: &_| tracing::info!(cluster = %id, %error, "a trunk is not kept");
+    let refused = |error: &_| tracing::info!(cluster = %id, %error, "a base run is not cached");
     for key in Vec::from_iter(prefix.points.iter().filter(|point| point.is_wanted()).map(|point| point.key)) {
         let is_kept =
             prefix.stops_ns.is_some() || leader.insist(id, Request::AwaitTrunk(key)).await.inspect_err(refused).is_ok();

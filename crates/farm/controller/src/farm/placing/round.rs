@@ -236,7 +236,7 @@ impl<'a> Round<'a> {
         let (farm, plan) = (&*self.farm, &self.plan);
         let why_held = |open: &Open, trunk: &Cluster| {
             trunk.parts.iter().find_map(|part| match &farm.hosts[&part.host] {
-                host if !host.can_work() => Some(format!("its trunk is on {}", host.why_closed())),
+                host if !host.can_work() => Some(format!("its base run is on {}", host.why_closed())),
                 _ => plan
                     .would_starve(&part.host, open.starved_bytes_of_boot(Instant::now()))
                     .then(|| Refusal::Starved.describe(&trunk.episode.name)),

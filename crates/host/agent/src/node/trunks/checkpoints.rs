@@ -74,7 +74,7 @@ impl Checkpoints {
                             since = Instant::now();
                         }
                     }
-                    Some(Err(error)) => tracing::info!(%error, "a trunk is not stored"),
+                    Some(Err(error)) => tracing::info!(%error, "a base run is not stored"),
                     None => {}
                 }
             }

@@ -14,7 +14,7 @@ impl State {
             return None;
         }
         let place = self.trunks.iter().position(|trunk| self.is_idle(trunk));
-        tracing::info!("a kept trunk gives up its descriptors");
+        tracing::info!("a cached base run gives up its descriptors");
         Some(self.trunks.remove(place.unwrap_or(0)))
     }
 }

@@ -255,7 +255,7 @@ impl Node {
     async fn copy_or_drop(&self, paused: &Arc<Paused>, spec: &PartSpec) -> Result<Part, Error> {
         let copy = continuation(&paused.part, spec).await;
         if let Err(error) = &copy {
-            tracing::info!(%error, "a kept trunk is dropped");
+            tracing::info!(%error, "a cached base run is dropped");
             self.state.lock().trunks.retain(|trunk| !Arc::ptr_eq(&trunk.paused, paused));
         }
         copy
@@ -310,7 +310,7 @@ impl Node {
         spec: &PartSpec,
         lineage: &Arc<ForkLineage>,
     ) -> Result<(Arc<Paused>, u64)> {
-        let over_cap = || Error::Refused("it is over the agent's cap on kept trunks".to_owned());
+        let over_cap = || Error::Refused("it is over the agent's cap on cached base runs".to_owned());
         let (memory_bytes, spec) = (self.size_to_keep(part).ok_or_else(over_cap)?, self.spec_of_trunk(spec));
         let paused = Paused { part: continuation(part, &spec).await?, folder: spec.folder, lineage: lineage.clone() };
         Ok((Arc::new(paused), memory_bytes))
@@ -343,7 +343,7 @@ impl Node {
     /// Gives a trunk's memory to the clusters, and returns whether there was one to give.
     pub(super) async fn make_room(&self) -> bool {
         let Some(part) = self.state.lock().drop_idle_trunk() else { return false };
-        tracing::info!("a kept trunk makes room");
+        tracing::info!("a cached base run is evicted to make room");
         part.remove().await;
         true
     }

@@ -126,12 +126,12 @@ impl Node {
             }
             let error = match self.restore_trunk(&trunk, spec, how).await {
                 Ok(part) => {
-                    tracing::info!(cluster = spec.cluster, label.at_ns, took = ?since.elapsed(), "a stored trunk is restored");
+                    tracing::info!(cluster = spec.cluster, label.at_ns, took = ?since.elapsed(), "a stored base run is restored");
                     return Some(Restored { part, label, boot });
                 }
                 Err(error) => error,
             };
-            tracing::info!(%error, "a stored trunk is not used");
+            tracing::info!(%error, "a stored base run is not used");
             remove_folder(&spec.folder).await;
             if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NoRoom | ErrorKind::DiskFull) {
                 self.store.ask(Request::Discard { id: label.id }).await.ok()?;

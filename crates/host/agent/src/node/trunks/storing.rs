@@ -55,7 +55,7 @@ impl Node {
     /// Returns once the catalog shows that it is on its way.
     pub(super) async fn store_trunk(self: &Arc<Self>, trunk: Unstored) {
         if let Err(error) = self.offer(trunk).await {
-            tracing::info!(%error, "a trunk is not stored");
+            tracing::info!(%error, "a base run is not stored");
         }
     }
 
@@ -76,7 +76,7 @@ impl Node {
             before.cancelled().await;
             let saved = tokio::time::timeout(PATIENCE, node.save(paused, &label, &boot)).await;
             if let Err(error) = saved.unwrap_or_else(|late| Err(ErrorKind::Unavailable.because(late))) {
-                tracing::info!(%error, "a trunk is not stored");
+                tracing::info!(%error, "a base run is not stored");
                 let _ = node.store.ask(Request::Discard { id }).await;
             }
         });
