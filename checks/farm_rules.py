@@ -14,7 +14,7 @@ ALLOWED_GROWTH["log"] = 40
 """Over the idle farm's first measurement. It is for pools and caches, so it does not grow with the length of a run."""
 CANCEL_SECONDS = 4.9
 """A cancellation waits 5 s for its episodes to stop. If its reply came sooner, none may still be running."""
-REFUSALS = {"emptied": "is missing or empty", "rolled-back": "has gone back", "foreign": "is that of farm"}
+REFUSALS = {"emptied": "is missing or empty", "rolled-back": "was rolled back", "foreign": "is that of farm"}
 TAKEOVER_SECONDS = 6
 CUT_TAKEOVER_SECONDS = 10
 """A leader that is cut off only from its hosts still renews its lease. The manual gives about 8 s for that."""

@@ -241,7 +241,7 @@ def test_a_search_has_its_report(site: Site, page: Page) -> None:
     )
     (link,) = re.findall(r"watch it at (\S+)", site.lockstep("search", "s.toml", "--first", "-o", "found").stderr)
     site.open(page, link)
-    expect(page.get_by_role("img", name="The signs rose")).to_be_visible()
+    expect(page.get_by_role("img", name="The feedback signals rose")).to_be_visible()
     expect(page.get_by_role("columnheader", name="crash")).to_be_visible()
     page.get_by_role("link", name="no restart").click()
     expect(page.locator("#faults")).to_contain_text("crash")

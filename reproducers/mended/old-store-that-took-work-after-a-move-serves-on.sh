@@ -27,7 +27,7 @@ def steps(farm):
     until(note.exists, 120, "the agent to join the moved farm")
     controller.kill()
     left.send_signal(signal.SIGCONT)
-    until(lambda: "served a copy" in log.read_text() or b"gone back" in readiness(), 120, "the agent to dial the old controller")
+    until(lambda: "served a copy" in log.read_text() or b"rolled back" in readiness(), 120, "the agent to dial the old controller")
     done(int("served a copy" in log.read_text()), f"the agent was told: {log.read_text().splitlines()[-1]}")
 
 run(steps)

@@ -10,7 +10,7 @@ use serde_json::Value;
 const SWEEPS: [(&str, Option<&str>); 5] = [
     ("members = ['db']\nprocesses = ['server']", None),
     ("members = ['db', 'other']\nprocesses = ['server', 'helper']", None),
-    ("members = ['db']\nprocesses = ['misspelt']", Some("no drawn `signal misspelt` acted")),
+    ("members = ['db']\nprocesses = ['misspelt']", Some("no random `signal misspelt` acted")),
     ("members = ['db', 'other']\nprocesses = ['server']", Some("ever acted on `other`")),
     ("members = ['db', 'other']\nprocesses = ['server', 'helper']\nfaults = 30", Some("every branch missed")),
 ];

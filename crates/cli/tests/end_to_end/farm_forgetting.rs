@@ -75,12 +75,12 @@ fn the_store_is_emptied_under_a_living_leader() {
 
 #[test]
 fn the_store_goes_back_under_a_living_leader() {
-    nothing_confirmed_is_undone("cp -a old/. objects", "has gone back", true);
+    nothing_confirmed_is_undone("cp -a old/. objects", "was rolled back", true);
 }
 
 #[test]
 fn the_store_goes_back_while_no_controller_runs() {
-    nothing_confirmed_is_undone("cp -a old/. objects", "has gone back", false);
+    nothing_confirmed_is_undone("cp -a old/. objects", "was rolled back", false);
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn an_agent_stops_controllers_that_know_no_better_until_a_person_decides() {
     nodes.shell("rm -r objects .state; mv old objects");
     let controller = nodes.controller(0, SHARED);
     let _agent = spawn(nodes.command(&["agent", "--name", "a", "--data", "a"]));
-    assert!(await_refusal(&nodes, 0, "has gone back").contains("to host a"));
+    assert!(await_refusal(&nodes, 0, "was rolled back").contains("to host a"));
     drop(controller);
     nodes.shell("rm -r .state");
     let (controller, why) = refused(&nodes, SHARED);

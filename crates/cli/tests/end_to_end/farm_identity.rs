@@ -224,7 +224,7 @@ fn every_copy_of_a_note_counts() {
     nodes.shell("cp -a disk old");
     submit_and_stop(&nodes, &["--data", "disk"], "later");
     nodes.shell("rm -r disk; mv old disk");
-    assert!(refused(&nodes, &["--data", "link"]).1.contains("has gone back"));
+    assert!(refused(&nodes, &["--data", "link"]).1.contains("was rolled back"));
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn a_trial_of_a_restore_is_not_taken_for_a_farm_that_has_gone_on() {
     nodes.lockstep(&["backup", "--objects", "live", "backup"]).ok();
     nodes.lockstep(&["restore", "--objects", "trial", "backup"]).ok();
     submit_and_stop(&nodes, &live, "later");
-    assert!(refused(&nodes, &trial).1.contains("has gone back"));
+    assert!(refused(&nodes, &trial).1.contains("was rolled back"));
     let _controller = nodes.controller(0, &live);
     assert_eq!(batches(&nodes), ["before", "later"]);
 }
@@ -51,8 +51,8 @@ fn a_controller_that_knows_of_its_last_commit_halts_the_others_and_a_backup_says
     let _second = nodes.controller(1, &flags);
     nodes.leader(&[1]);
     let _first = spawn(returning);
-    await_refusal(&nodes, 1, "has gone back");
-    assert!(nodes.lockstep(&["backup", "--objects", "objects", "backup"]).exits(3).stderr.contains("has gone back"));
+    await_refusal(&nodes, 1, "was rolled back");
+    assert!(nodes.lockstep(&["backup", "--objects", "objects", "backup"]).exits(3).stderr.contains("was rolled back"));
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn a_refusal_of_an_old_copy_leaves_nothing_in_the_way_of_the_right_store() {
     let (nodes, flags) = (Nodes::new(1), ["--objects", "objects"]);
     copy_to_old_and_go_on(&nodes, &flags);
     nodes.shell("mv objects right; mv old objects");
-    assert!(refused(&nodes, &flags).1.contains("has gone back"));
+    assert!(refused(&nodes, &flags).1.contains("was rolled back"));
     nodes.shell("cp -au right/. objects");
     let _controller = nodes.controller(0, &flags);
     assert_eq!(batches(&nodes), ["before", "last"]);

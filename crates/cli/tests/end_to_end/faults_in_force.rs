@@ -77,7 +77,7 @@ fn a_sweep_is_no_pass_if_one_of_its_ports_carried_nothing() {
         );
         let episode = format!("fork_at = '1s'\nspread = 2\n{}{sweep}", prober("80", "5, 20"));
         let ran = Scratch::new().run(&episode, &["--hosts", "2"]).exits(code);
-        assert_eq!(ran.stderr.contains("no drawn `port 81` acted"), code == 1, "{}", ran.stderr);
+        assert_eq!(ran.stderr.contains("no random `port 81` acted"), code == 1, "{}", ran.stderr);
     }
 }
 
@@ -96,7 +96,7 @@ fn a_batch_names_its_sweeps_that_are_no_pass() {
     });
     assert_eq!((&batch["passed"], batch["untested"].as_array().map(Vec::len)), (&16.into(), Some(1)));
     assert_eq!(batch["untried"], 16);
-    assert!(farm.lockstep(&["batches"]).ok().contains("wrong.sweep is no pass: no drawn `signal slep`"));
+    assert!(farm.lockstep(&["batches"]).ok().contains("wrong.sweep is no pass: no random `signal slep`"));
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn a_trunk_can_be_held_and_takes_no_command() {
             nodes.lockstep(&["status", "--json"]).json_lines().into_iter().find(|it| it["state"] == "running");
         Some(running?["id"].as_str()?.to_owned())
     });
-    assert!(nodes.lockstep(&["exec", &id, "m", "--", "true"]).exits(3).stderr.contains("is a trunk of batch b"));
+    assert!(nodes.lockstep(&["exec", &id, "m", "--", "true"]).exits(3).stderr.contains("is a base run of batch b"));
     nodes.lockstep(&["hold", &id, "--", "true"]).ok();
 }
 

@@ -88,7 +88,7 @@ fn a_resume_that_another_caller_pauses_short_of_its_time_fails() {
         let resume = scope.spawn(|| farm.lockstep(&["resume", &id, "--until", "500s"]));
         eventually("it runs", || (farm.status(&id)["state"] == "running").then_some(()));
         farm.lockstep(&["pause", &id]).ok();
-        assert!(resume.join().unwrap().exits(3).stderr.contains("another order paused the cluster"));
+        assert!(resume.join().unwrap().exits(3).stderr.contains("another request paused the cluster"));
     });
 }
 

@@ -251,7 +251,7 @@ fn a_paused_replay_is_forked_and_looked_at_and_goes_on_the_same() {
         farm.lockstep(&["wait", id, "--json"]).json()
     });
     assert_eq!(replayed["digest"], farm.report("episode")["digest"]);
-    assert_eq!(copied["not_replayable"], "a caller reached into m1 with `exec`");
+    assert_eq!(copied["not_replayable"], "a client reached into m1 with `exec`");
 }
 
 #[test]

@@ -169,6 +169,9 @@ fn a_known_failure_later_in_the_whole_plan_is_named_as_what_withholds_a_fix() {
             { name = 'driver', verdict = true, command = ['sleep', '60'] }]"#;
     farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
     let said = farm.lockstep(&["retry", "out/e", "e.toml", "--runs", "3", "--set", "db=true"]).exits(3).stdout;
-    assert!(said.contains("3 runs survived the failure's own faults") && said.contains("whole plan"), "{said}");
+    assert!(
+        said.contains("3 runs passed the shrunk faults") && said.contains("all the faults of the original branch"),
+        "{said}"
+    );
     assert_eq!(conclusion(&farm, "out/e", &["db=true", "cache=true"]), "fixed");
 }

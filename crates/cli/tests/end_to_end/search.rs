@@ -140,7 +140,7 @@ fn shrinking_drops_and_shortens_faults() {
     scratch.lockstep(&["replay", "out/episode.shrunk"]).exits(1);
 
     scratch.run(&episode, &[]).exits(0);
-    assert!(scratch.lockstep(&["shrink", "out/episode"]).exits(2).stderr.contains("no failure"));
+    assert!(scratch.lockstep(&["shrink", "out/episode"]).exits(2).stderr.contains("not a failure"));
 }
 
 #[test]

@@ -128,7 +128,7 @@ fn another_host_takes_a_sweeps_branches_without_replaying_its_boot() {
     let hosts = BTreeSet::from_iter(names.iter().map(|name| nodes.report(name)["hosts"]["server"].to_string()));
     let boots = BTreeSet::from_iter(names.iter().map(|name| nodes.stdout(name, "server")[..17].to_owned()));
     assert_eq!((hosts.len(), boots.len()), (2, 1));
-    assert!((nodes.read("a.log") + &nodes.read("b.log")).contains("a stored trunk is restored"));
+    assert!((nodes.read("a.log") + &nodes.read("b.log")).contains("a stored base run is restored"));
     nodes.lockstep(&["replay", "out"]).exits(0);
 }
 

@@ -50,12 +50,15 @@ fn it_takes_an_id_plots_a_fault_that_always_tells_and_leaves_nothing_on_the_farm
                    [[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', 'echo >> /boots; sleep 90; test $(wc -l < /boots) = 1']";
     farm.run(episode, &[]).exits(1);
     let said = farm.lockstep(&["why", farm.report("episode")["id"].as_str().unwrap()]).ok();
-    assert!(said.contains("no more faults between 33.000s and 33.001s, from 0% to 100%"), "{said}");
-    assert!(said.ends_with("! relaunch = \"m\"") && !said.contains("Luck decided"), "{said}");
+    assert!(
+        said.contains("Without the later faults, the failure rate rose between 33.000s and 33.001s, from 0% to 100%"),
+        "{said}"
+    );
+    assert!(said.ends_with("! relaunch = \"m\"") && !said.contains("With the later faults"), "{said}");
     assert_eq!(farm.lockstep(&["batches", "--json"]).json_lines().len(), 1);
 
     farm.run(&episode.replace("= 1'", "= 2'"), &[]).exits(0);
-    assert!(farm.lockstep(&["why", "out/episode"]).exits(2).stderr.contains("no failure"));
+    assert!(farm.lockstep(&["why", "out/episode"]).exits(2).stderr.contains("not a failure"));
 }
 
 #[test]

@@ -173,7 +173,7 @@ mod tests {
     #[test]
     fn sweeps_that_9b1f49ad_stored_go_on_by_their_kinds() {
         let mut sweeps: Sweeps = serde_json::from_str(r#"{"0":{"s":{"x":true,"y":false}}}"#).unwrap();
-        assert!(sweeps.flaws().join("").contains("no drawn `y` acted"));
+        assert!(sweeps.flaws().join("").contains("no random `y` acted"));
         add(&mut sweeps, 0, &[("a", "y", true), ("a", "x", false)]);
         assert_eq!(sweeps.flaws().count(), 0);
     }

@@ -296,7 +296,7 @@ async fn one_that_lands_in_an_older_copy_of_its_own_store_shows_that_this_has_go
     let late = leader.state().clone();
     *store.objects.lock() = copy;
     format::put_snapshot(&store, late).await.unwrap();
-    assert!(store.keys().await.unwrap_err().message.contains("has gone back"));
+    assert!(store.keys().await.unwrap_err().message.contains("was rolled back"));
     assert_eq!(keys(&salvage(&store).await.unwrap().unwrap()), ["confirmed"]);
 }
 
