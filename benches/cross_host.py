@@ -4,7 +4,7 @@
 crowd:   many clusters of 8 at spread 4, each paced by slow flushes, optionally with one agent stopped half the time.
 outside: one cluster that only sleeps. It times the warps as they appear in the logs, to check the reported pauses.
 profile: the profile at spread 4 and on one host, in turn: its speed and all its pauses.
-shared:  the profile at spread 4, with as many parts to a core as on a full farm; and a ring beside spinning programs.
+shared:  the profile at spread 4, with as many shards to a core as on a full farm; and a ring beside spinning programs.
 beats:   many short, busy clusters at spread 4, as many at once as the farm admits.
 hops:    rings whose pauses all take one hop, or all two. It uses the farm that LOCKSTEP_SERVER names, if any.
 

@@ -30,7 +30,7 @@ def guest_mib(farm: Farm) -> float:
 
 
 def wait_for_saves(farm: Farm) -> None:
-    """A start leaves a trunk, which its agent stores from a copy."""
+    """A start leaves a base run, which its agent stores from a copy."""
     for host in farm.hosts():
         args = Path(f"/proc/{host.pid}/cmdline").read_text().split("\0")
         subprocess.run(["flock", Path(args[args.index("--data") + 1], "work/lock-of-saves"), "sleep", "1"], check=True)

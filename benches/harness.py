@@ -99,7 +99,7 @@ class Scratch:
         self.env = self.env | {"XDG_CACHE_HOME": new_cache(self.folder / "cache")}
 
     def lockstep(self, *args: object) -> str:
-        """No temporary farm starts from an earlier one's trunk."""
+        """No temporary farm starts from an earlier one's base run."""
         shutil.rmtree(self.folder / "cache/lockstep/trunks-v1", ignore_errors=True)
         return subprocess.check_output([self.binary, *map(str, args)], cwd=self.folder, env=self.env, text=True)
 

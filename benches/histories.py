@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times `lockstep check-history` on a simulated store's list-append transactions, with their parsing.
 
-A sound history is checked for strict serializability. So is one of a store that is only read committed, which is full
+A valid history is checked for strict serializability. So is one of a store that is only read committed, which is full
 of cycles. Ten million transactions take 3.5 GB in the temporary folder.
 """
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Sends SIGTERM to one agent after another while batches and callers work, and checks that none of them can tell.
+"""Sends SIGTERM to one agent after another while batches and clients work, and checks that none of them can tell.
 
-Callers read clocks, hold, run commands, fork and step their clusters all the while. It exits with 1 if an attempt is
+Clients read clocks, hold, run commands, fork and step their clusters all the while. It exits with 1 if an attempt is
 lost, a request fails, a hold is warped across or a clock goes back.
 """
 

@@ -1,6 +1,6 @@
 """Runs episodes, replays every run, and counts those that were not replayable and those that differed.
 
-It runs the files that it is given, `--examples`, or else the mix: the kernel's C tests, small clusters under drawn
+It runs the files that it is given, `--examples`, or else the mix: the kernel's C tests, small clusters under random
 faults, and loops in C, Go, Java, Node and Python that have to be preempted, on one CPU and on several. A branch counts
 as a run, and each replay starts from the boot. The examples need `.ci/install` and `examples/retries/build.sh`.
 """

@@ -1,4 +1,4 @@
-"""Forks every example through snapshots at drawn times, under drawn faults, on one host and on two.
+"""Forks every example through snapshots at random times, under random faults, on one host and on two.
 
 With free computing each must have a plain fork's digests, and with charged computing it must replay from boot.
 Only the tests' build can send a fork through a snapshot, so a test runs each case. Do not build meanwhile.

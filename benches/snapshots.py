@@ -1,4 +1,4 @@
-"""Starts a cluster on fresh farms, from its stored trunk and its saved file, and compares that with plain forks."""
+"""Starts a cluster on fresh farms, from its stored base run and its saved file, and compares that with plain forks."""
 
 import os
 import shutil

@@ -70,7 +70,7 @@ SHAPES = (
 
 
 def faults(kind: str, victim: str, shape: Shape, dice: random.Random) -> list[Table]:
-    """A kind's fault, and its undoing if it has one."""
+    """A kind's fault, and its recovery action if it has one."""
     power_loss = [{"kill": victim}, {"restart": victim}]
     cut: list[Table] = [{"partition": [[victim], [name for name in shape.names() if name != victim]]}, {"heal": True}]
     signal = {"member": victim, "process": dice.choice(["kubelet", "containerd"]), "signal": "KILL"}

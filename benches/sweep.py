@@ -6,7 +6,7 @@ it makes one here instead, of agents that each have cores of their own, and also
 
   sweep.py --count 400                       the cluster of examples/etcd/branches.toml, forked at 20 s
   sweep.py --long --count 100 [--late]       faults anywhere in nine minutes, forked at 20 s or each at its first fault
-  sweep.py --machines 4 --kill-after 5       the first trunk's host dies
+  sweep.py --machines 4 --kill-after 5       the first base run's host dies
 """
 
 import collections

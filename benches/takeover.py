@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Fills a farm with verdicts, and times how long the farm takes to answer again when its leader is killed.
 
-The verdicts are real ones: each trunk fails before its fork, which gives its 10,000 branches their verdict. The last
+The verdicts are real ones: each base run fails before its fork, which gives its 10,000 branches their verdict. The last
 batch is still running at each takeover, with 990,000 verdicts.
 """
 

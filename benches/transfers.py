@@ -18,7 +18,7 @@ from typing import NamedTuple
 from harness import flags, member, scratch_for
 
 LINUX = Path("/usr/local/share/lockstep-tests/linux")
-# Each size, with how often it is timed where chance has a part. A long transfer is its own average.
+# Each size, with how often it is timed where randomness has a part. A long transfer is its own average.
 SIZES = {10_000: 41, 1_000_000: 41, 100_000_000: 1}
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Counts wrong verdicts among many cheap episodes of real systems, whose right verdicts are known.
 
-A driver adds items while drawn faults hit the servers, and then checks that every acknowledged one is there.
+A driver adds items while random faults hit the servers, and then checks that every acknowledged one is there.
 That must pass. In a tenth of the episodes the servers all boot again with their data deleted, which must fail
 with that cause. The folder of each other verdict is kept, to be replayed.
 
@@ -127,7 +127,7 @@ def episode(name: str, must_fail: bool, seed: int, scale: int) -> dict[str, Any]
 
 
 def write_programs(folder: Path) -> None:
-    # Drawn faults are over by 22 s. The date goes on over a boot, and the uptime does not.
+    # Random faults are over by 22 s. The date goes on over a boot, and the uptime does not.
     forget = "[ -e /began ] || date +%s%3N > /began; [ $(($(date +%s%3N) - $(cat /began))) -lt 22700 ] || rm -r /data"
     for name, system in SYSTEMS.items():
         (folder / name).mkdir()

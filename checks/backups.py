@@ -26,7 +26,7 @@ def lose_store(farm: Farm) -> None:
 
 
 def check_backup(farm: Farm) -> None:
-    """A restore checks all of a backup, so one that was made under load goes to a place of its own."""
+    """A restore checks all of a backup, so one that was made under load goes to a location of its own."""
     backup = back_up(farm)
     farm.administer("restore", backup, objects=f"{backup}-restored")
     for folder in backup, f"{backup}-restored":

@@ -120,12 +120,12 @@ class Submission:
         flags += ["--keep-warps"] if any(episode.setup for episode in self.episodes) else []
         flags += [f"--jobs={self.jobs}"] if self.jobs else []
         flags += ["--fresh"] if self.fresh else []
-        # Even a repeat of 1 would keep it from kept trunks.
+        # Even a repeat of 1 would keep it from cached base runs.
         flags += ["--repeat", str(self.entry["repeat"])] if self.entry["repeat"] > 1 else []
         persist(lambda: self.client.command("run", *self.files, *flags))
 
     def read(self, all_output: bool = False) -> list[Json]:
-        """Reads its state, its verdicts from any place on, and the output of those that are new."""
+        """Reads its state, its verdicts from any position on, and the output of those that are new."""
         self.entry["states"].append(persist(lambda: self.client.call("GET", self.path), refusals=False)["state"])
         known = self.entry["readings"][-1] if self.entry["readings"] and not all_output else []
         verdicts = known[: random.choice([0, random.randint(0, len(known))])]
@@ -220,7 +220,7 @@ def _traced(client: Client, episode: Episode, verdict: Json, calm: bool) -> Iter
 
 
 def run_reference(binary: str, episodes: list[Episode], hosts: int, out: Path) -> Reference:
-    """Runs the episodes on the stock clock, on a temporary farm that no fault reaches."""
+    """Runs the episodes in real time, on a temporary farm that no fault reaches."""
     files = [str(episode.path) for episode in episodes]
     command = [binary, "run", *files, "--warp", "off", "--hosts", str(hosts), "--out", str(out), "--brief", "--json"]
     reports = map(json.loads, subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout.splitlines())

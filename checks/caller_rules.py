@@ -1,4 +1,4 @@
-"""Rules about what a caller was told about one cluster."""
+"""Rules about what a client was told about one cluster."""
 
 from bisect import bisect_right
 from collections.abc import Iterator
@@ -125,7 +125,7 @@ def entering_is_reported(cluster: Cluster, trace: Trace) -> Iterator[str]:
 
 
 def sessions_replay(cluster: Cluster) -> Iterator[str]:
-    """Pauses, holds, forks and callers' faults leave a run exact."""
+    """Pauses, holds, forks and clients' faults leave a run exact."""
     for call, reply in replies(cluster, "replay"):
         if reply != call["asked"]:
             yield f"it stood at {call['asked']}, and its replay at {reply}"

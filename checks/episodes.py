@@ -324,7 +324,7 @@ class Episodes:
         warp = draw.choice(["jump"] * 4 + ["slack"])
         computing = "free" if name == "free" else draw.choice(["charged", "charged", "free"])
         latency_ns = 0 if name == "streamed" else draw.choice([0, 0, 200_000, 400_000, 30_000_000])
-        # TCP would send again what a cut has dropped, and hold back what does not fit the window of a long link.
+        # TCP would send again what a partition has dropped, and hold back what does not fit the window of a long link.
         may_stream = not faults and not end and latency_ns < BASE_LATENCY_NS
         setup = Setup(
             warp=warp,

@@ -43,7 +43,7 @@ class Farm:
         self.folder = folder
         self.store: Store = Bucket(folder) if store == "s3" else Folder(folder)
         self._begin_another_farm(token)
-        # A new leader flushes its note, and takeovers are timed, so the host's disk must have no part in that.
+        # A new leader flushes its marker file, and takeovers are timed, so the host's disk must have no part in that.
         (disk := folder / "controllers").mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "none", disk], check=True)
         self.controllers = [Node("controller", index, 20 + index, folder, disk) for index in range(controllers)]
@@ -73,7 +73,7 @@ class Farm:
             node.start()
 
     def _begin_another_farm(self, token: str) -> None:
-        """It has the same place and token. Its store is then set aside as `foreign`."""
+        """It has the same location and token. Its store is then set aside as `foreign`."""
         command = [self.binary, "controller", f"--token={token}", f"--objects={self.store.place}"]
         env = os.environ | self.store.env | {"XDG_STATE_HOME": str(self.folder.resolve() / "foreign")}
         deadline = time.monotonic() + REPLY_SECONDS

@@ -112,7 +112,7 @@ def verdicts_are_right(batch: Batch) -> Iterator[str]:
 
 
 def same_as_stock_clock(outcomes: Counter[tuple[str, str]], references: dict[str, str]) -> Iterator[str]:
-    """Each charged sweep draws other faults, so other branches of it are untried."""
+    """Each charged sweep generates other faults, so other branches of it are untried."""
     for (name, outcome), count in outcomes.items():
         both = {outcome, references.get(name)}
         if len(both) > 1 and not (name.startswith("charged.") and both == {"pass", "untried"}):

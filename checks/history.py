@@ -140,7 +140,7 @@ class Search(TypedDict):
 
 
 class Retry(TypedDict):
-    """A search's finding, tried again with the same programs or with mended ones."""
+    """A search's finding, tried again with the same programs or with fixed ones."""
 
     kind: Literal["retry"]
     id: str

@@ -1,6 +1,6 @@
 """Runs a batch of the kubeadm example on a farm over SeaweedFS, through a killed leader, a killed agent and a drain.
 
-It then restores the farm's backup in another place, and collects from both. Usage: main_job.py FOLDER
+It then restores the farm's backup in another location, and collects from both. Usage: main_job.py FOLDER
 """
 
 import contextlib

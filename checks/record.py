@@ -1,4 +1,4 @@
-"""Puts a farm under load and faults, records what callers and guests saw, and checks it against the promises."""
+"""Puts a farm under load and faults, records what clients and guests saw, and checks it against the promises."""
 
 import argparse
 import itertools
@@ -278,7 +278,7 @@ class Recorder:
             threads += [self.thread(lambda: faults.strike(self.options.gap), again) for _ in range(2)]
         for thread in threads:
             thread.join()
-        # They drain hosts, for which another caller's request may rightly be refused.
+        # They drain hosts, for which another client's request may rightly be refused.
         for alone in (partial(self.session, calm, Session.moving), self.fill_farm) if calm else ():
             self.thread(alone).join()
         left = self.open_batches + [work for _, work in self.waiting]

@@ -51,7 +51,7 @@ def strays(farm: Farm, client: Client) -> list[str]:
 
 
 def stray_results(farm: Farm) -> list[str]:
-    """Only uploads, submitted episodes, and the stored trunks that the farm lists may stay in the object store."""
+    """Only uploads, submitted episodes, and the stored base runs that the farm lists may stay in the object store."""
     stored = farm.store.sizes().keys()
     trunks = {
         key.replace(TRUNK_KEYS, TRUNKS) + ".sealed"
@@ -75,7 +75,7 @@ def is_holder(key: str, uploads: set[str]) -> bool:
 
 
 def drain(client: Client, on: bool) -> None:
-    """Hosts keep trunks on purpose, until they are drained."""
+    """Hosts keep base runs on purpose, until they are drained."""
     for host in persist(lambda: client.call("GET", "/hosts")):
         persist(lambda: client.call("PUT", f"/hosts/{host['name']}/drain", {"drain": on}))  # noqa: B023
 
@@ -129,7 +129,7 @@ def measure(farm: Farm, client: Client) -> Resources:
 
 
 def panics(farm: Farm, faults: list[Fault]) -> Iterator[Crash]:
-    """An attempt that a sound object store fails has lost an object that was still in use."""
+    """An attempt that a healthy object store fails has lost an object that was still in use."""
     outages = [(it["date"], it["date"] + it["seconds"] + NEWS_SECONDS) for it in faults if "store" in it["node"]]
     for node in farm.controllers + farm.agents:
         log = node.log.read_text("latin1")

@@ -106,7 +106,7 @@ def could_not_stop(batch: Batch, report: Json, faults: list[Fault]) -> bool:
 
 
 def runs_are_replayable(batch: Batch, faults: list[Fault]) -> Iterator[str]:
-    """No caller enters them, and they generate no code. That leaves the host's CPU as a reason."""
+    """No client enters them, and they generate no code. That leaves the host's CPU as a reason."""
     for verdict in last_verdicts(batch):
         report = verdict["report"]
         if was_cancelled(batch, verdict) and was_lost_while_cancelled(report):
@@ -213,7 +213,7 @@ def clean_search_is_checked(search: Search) -> Iterator[str]:
 
 
 def retry_tells_a_fix(retry: Retry) -> Iterator[str]:
-    """A fault of the farm may leave it unable to tell, but it never takes the bug for mended, or the fix for broken."""
+    """A fault of the farm may leave it unable to tell, but it never takes the bug for fixed, or the fix for broken."""
     if (retried := retry["retried"]) is None:
         yield f"it got stuck: {retry['stuck']}"
         return

@@ -1,4 +1,4 @@
-"""The load from outside callers: starts a cluster, then steps, holds, forks and enters it in a random order."""
+"""The load from outside clients: starts a cluster, then steps, holds, forks and enters it in a random order."""
 
 import contextlib
 import hashlib
@@ -127,7 +127,7 @@ class Session:
         return actions
 
     def moving(self) -> list[Action]:
-        """They drain hosts, so only one caller at a time may take them."""
+        """They drain hosts, so only one client at a time may take them."""
         actions: list[Action] = [self.move_paused, self.move_held, self.move_running, self.save, self.fork_paused]
         return [*self.draw.sample(actions, len(actions)), self.replay, self.execute, self.save, self.move_paused]
 
@@ -243,7 +243,7 @@ class Session:
             cluster.record("replay", before, again)
 
     def drain(self, cluster: Handle, status: Json) -> None:
-        """Empties one of its hosts, of other callers' work too."""
+        """Empties one of its hosts, of other clients' work too."""
         name = self.draw.choice(list(status["members"].values()))["host"]
 
         def empty() -> dict[str, Json]:
@@ -333,7 +333,7 @@ class Session:
         return copies
 
     def abandon_a_fork(self, source: Handle) -> None:
-        """The caller hangs up at about the time that the fork takes."""
+        """The client hangs up at about the time that the fork takes."""
         asked = {"count": 3, "paused": True}
         path = f"/clusters/{source.id}/forks"
         source.record("fork-abandoned", asked, lambda: self.client.hang_up(path, asked, self.draw.uniform(0, 0.03)))
@@ -345,7 +345,7 @@ class Session:
             cluster.status()
 
     def crowd(self, source: Handle) -> None:
-        """Several callers at once. The source is paused, so their answers must agree in whatever order they came."""
+        """Several clients at once. The source is paused, so their answers must agree in whatever order they came."""
         with ThreadPoolExecutor() as pool:
             forks = [pool.submit(self.fork, source, paused=True) for _ in range(2)]
             statuses = [pool.submit(source.status) for _ in range(2)]

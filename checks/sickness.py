@@ -75,7 +75,7 @@ def sicken(farm: Farm, client: Client, node: Node, action: str, seconds: float, 
         time.sleep(seconds)
 
     def is_open(hosts: dict[str, str | None]) -> bool:
-        # Only its operator can know that such a host is mended.
+        # Only its operator can know that such a host is fixed.
         if action == "miscompute" and hosts[node.name]:
             client.call("PUT", f"/hosts/{node.name}/drain", {"drain": False})
         return not hosts[node.name]

@@ -78,7 +78,7 @@ def _target(action: Json) -> str | None:
 
 
 def effects(batch: Batch, verdict: Json) -> dict[str, Effect]:
-    """Of each fault that the branch owes, as a reason names it."""
+    """Of each fault that the branch requires, as a reason names it."""
     report, deeds = verdict["report"], batch["deeds"][verdict["cluster"]]
     owed = {(at_ns, key) for at_ns, key, optional in batch["planned"][report["name"]] if not optional}
     return {
@@ -93,7 +93,7 @@ def _time(at_ns: int) -> str:
 
 
 def untried_is_true(batch: Batch) -> Iterator[str]:
-    """A branch with a fault that met nothing is no pass, and an untried one names such a fault."""
+    """A branch with a fault that hit nothing is no pass, and an untried one names such a fault."""
     for verdict in last_verdicts(batch):
         report = verdict["report"]
         if report["outcome"] not in ("pass", "untried") or verdict["cluster"] not in batch["deeds"]:

@@ -70,7 +70,7 @@ def priorities_hold(capped: Capped) -> Iterator[str]:
 
 
 def weights_hold(weighed: Weighed) -> Iterator[str]:
-    """Each place went to the team with the fewest clusters for its weight."""
+    """Each run slot went to the team with the fewest clusters for its weight."""
     for (weight, held), (other_weight, other_held) in permutations(weighed["teams"], 2):
         if (held - 1) * other_weight > other_held * weight:
             yield f"a weight of {weight} got {held} places, and one of {other_weight} got {other_held}"

@@ -210,7 +210,7 @@ class Teams:
         return entry
 
     def fill_farm(self, name: str, source: Episodes, open_hosts: Callable[[], None]) -> Weighed:
-        """Takes an idle farm whose hosts are drained. No episode ends, so every place shows whose turn it was."""
+        """Takes an idle farm whose hosts are drained. No episode ends, so every run slot shows whose turn it was."""
         batch = submission(self.operator, source.sleeper(name, top='warp = "off"')) | {"repeat": 1000}
         tokens = [self.create(team) for team in WEIGHTS]
         # The lighter team comes first, and has more batches.

@@ -127,7 +127,7 @@ class Record:
         return again
 
     def evidence(self) -> Evidence:
-        """Of the cluster with the most warps, which is one that a caller advanced by ten minutes or more."""
+        """Of the cluster with the most warps, which is one that a client advanced by ten minutes or more."""
         return max((c["evidence"] for c in self.clusters() if c["evidence"]), key=lambda e: len(e["warps"]))
 
     def call(self, op: str) -> tuple[Cluster, Json]:

@@ -17,7 +17,7 @@ def differences(run: EditedRun, wanted: dict[str, Json]) -> Iterator[str]:
 
 
 def no_stale_trunk(edited: Edited) -> Iterator[str]:
-    """Each run has the inputs of its own file, whichever trunk it grew from."""
+    """Each run has the inputs of its own file, whichever base run it grew from."""
     for run in edited["runs"]:
         inputs = run["inputs"]
         keys = "script", "setting", "argument", "variable", "host_file", "cpus", "date"
@@ -74,7 +74,7 @@ def branches_have_own_chance(edited: Edited) -> Iterator[str]:
 
 
 def kept_is_as_booted(edited: Edited) -> Iterator[str]:
-    """With free computing, a file and a seed give one run, from a kept trunk or from boot."""
+    """With free computing, a file and a seed give one run, from a cached base run or from boot."""
     first: dict[str, tuple[str, Json]] = {}
     for run in edited["runs"] if edited["free"] else []:
         result = run["report"]["digest"], run["seen"]

@@ -1,4 +1,4 @@
-"""The load on kept trunks: edits one thing of a scenario at a time, and runs it again, as a user would."""
+"""The load on cached base runs: edits one thing of a scenario at a time, and runs it again, as a user would."""
 
 import hashlib
 import json
@@ -77,7 +77,7 @@ fault = [{{ at = "3500ms", partition = [["server"], ["driver"]], port = {cut_por
 def overwrite(path: Path, contents: bytes | str | None) -> None:
     """An edit keeps the file's inode, size and date, so that only its contents tell."""
     contents = contents.encode() if isinstance(contents, str) else contents
-    # A folder that is touched before every run would leave no trunk to use again.
+    # A folder that is touched before every run would leave no base run to use again.
     if contents == (path.read_bytes() if path.exists() else None):
         return
     if contents is None:
@@ -125,7 +125,7 @@ class Scenario:
         return [first, self.write()]
 
     def steps(self) -> list[str]:
-        """With no seed, the late edits at the start ask one trunk for more branches than it may serve."""
+        """With no seed, the late edits at the start ask one base run for more branches than it may serve."""
         steps = [*self.draw.sample(sorted(EARLY_EDITS), 5), "host_file", "blob", "fresh", *LATE_EDITS]
         self.draw.shuffle(steps)
         start = self.draw.choices(sorted(LATE_EDITS), k=7) if self.seed is None else ["script", "fresh"]

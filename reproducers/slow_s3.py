@@ -40,7 +40,7 @@ class SlowS3(ThreadingHTTPServer):
         self.server_port = self.server_address[1]
 
     def handle_error(self, *_: object) -> None:
-        """Callers hang up on a slow server."""
+        """Clients hang up on a slow server."""
 
     def pace(self, size: int) -> None:
         if self.rate:

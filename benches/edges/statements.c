@@ -1,4 +1,4 @@
-// Gives SQLite as many drawn statements as its argument says, and logs nothing.
+// Gives SQLite as many random statements as its argument says, and logs nothing.
 #include <sqlite3.h>
 #include <stdint.h>
 #include <stdlib.h>

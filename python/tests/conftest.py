@@ -1,4 +1,4 @@
-"""Keeps chance out of the tests."""
+"""Keeps randomness out of the tests."""
 
 import os
 import socket

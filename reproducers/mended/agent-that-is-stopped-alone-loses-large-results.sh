@@ -1,5 +1,5 @@
 #!/bin/bash
-# Expects: an agent that gets SIGTERM and has no other host takes its notice to hand in a caller's output and large results.
+# Expects: an agent that gets SIGTERM and has no other host takes its notice to hand in a client's output and large results.
 # CONTROL=1 makes the results small.
 set -u
 [ -x "${LOCKSTEP_BIN:-}" ] || exit 2

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Expects: a cluster whose host is silent is reported failed after its patience. CONTROL=1 sends a second request.
+# Expects: a cluster whose host is unreachable is reported failed after its patience. CONTROL=1 sends a second request.
 work=$(mktemp -d); trap 'kill -CONT $agent; kill $farm; wait; rm -rf "$work"' EXIT
 "$LOCKSTEP_BIN" up --new-farm "$(date -I)" --data "$work/farm" > /dev/null 2>&1 & farm=$!
 until [ -e "$work/farm/env" ]; do kill -0 $farm || exit 2; sleep 0.1; done

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Expects: while a host is short of memory, a caller's fork goes on beside a batch's branches.
+# Expects: while a host is short of memory, a client's fork goes on beside a batch's branches.
 # It needs root, to mount a file over one agent's /proc/meminfo. CONTROL=1 leaves the batch out.
 unshare --mount true || exit 2
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'

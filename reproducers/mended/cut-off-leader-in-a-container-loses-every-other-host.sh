@@ -1,5 +1,5 @@
 #!/bin/bash
-# A caller's cluster outlasts a partition of 16 s around a leader that has a container's network, and an agent beside it.
+# A client's cluster outlasts a partition of 16 s around a leader that has a container's network, and an agent beside it.
 # It needs root, for network namespaces.
 # CONTROL=1 runs that agent in the controller's own container.
 unshare --net true || exit 2

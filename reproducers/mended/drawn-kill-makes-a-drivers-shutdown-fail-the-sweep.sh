@@ -1,5 +1,5 @@
 #!/bin/bash
-# Expects: a sweep passes though a drawn kill has a server off just as the driver shuts it down.
+# Expects: a sweep passes though a random kill has a server off just as the driver shuts it down.
 # CONTROL=1 has the driver ask for `kill`.
 set -u
 L=${LOCKSTEP_BIN:?}

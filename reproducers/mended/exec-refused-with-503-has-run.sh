@@ -1,6 +1,6 @@
 #!/bin/sh
 # Expects: an `exec` that is answered with 503 has run nothing, so it is safe to repeat.
-# The object store stalls for 8 s. The caller repeats its `GET` after each 503, until it gets its WebSocket. CONTROL=1: it does not stall. It needs curl.
+# The object store stalls for 8 s. The client repeats its `GET` after each 503, until it gets its WebSocket. CONTROL=1: it does not stall. It needs curl.
 PYTHONPATH=$(dirname "$0")/.. exec python3 -B - <<'PYTHON'
 import subprocess, threading, time
 from pathlib import Path

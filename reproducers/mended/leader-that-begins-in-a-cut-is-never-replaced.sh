@@ -1,6 +1,6 @@
 #!/bin/bash
 # A controller that begins to lead while it is cut off with an agent on its machine is replaced by one that more agents reach.
-# It needs root, for network namespaces. CONTROL=1 leaves out the leader's restart in the cut.
+# It needs root, for network namespaces. CONTROL=1 leaves out the leader's restart in the network partition.
 unshare --net true || exit 2
 PYTHONPATH=$LOCKSTEP_TREE/reproducers PATH=$PATH:/usr/sbin exec unshare --net python3 -B - <<'PY'
 from machines import *

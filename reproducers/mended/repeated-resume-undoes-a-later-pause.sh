@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Expects: a `resume --until` that outlasts a restart of the controller leaves another caller's later `pause` in force.
+# Expects: a `resume --until` that outlasts a restart of the controller leaves another client's later `pause` in force.
 # CONTROL=1 leaves the restart out.
 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$LOCKSTEP_TREE/reproducers" exec python3 - <<'PY'
 import signal

@@ -22,7 +22,7 @@ def steps(farm):
     farm.must("drain", "a", "--undo")
     until(lambda: not glob.glob("a/work/clusters/*"), 300, "the old part's removal")
 
-    # The leader dies once the part has arrived on `a` again, and before that hears the decision.
+    # The leader dies once the shard has arrived on `a` again, and before that hears the decision.
     kill_at(AWAITS_A_DECISION, way, leader)
     drain = farm.spawn("drain", "b")
     until(lambda: leader.returncode is not None, 300, "the move back")
@@ -32,7 +32,7 @@ def steps(farm):
         farm.must("restore", "--data", "controller", "bk")
     farm.spawn("controller", "--listen", farm.address, "--data", "controller")
     until(lambda: farm.get("hosts?up=2"), 300, "the farm")
-    # The record's reading may give way to the part's own, so only a third one shows that it goes on.
+    # The record's reading may give way to the shard's own, so only a third one shows that it goes on.
     seen = set()
     goes_on = until(lambda: seen.update(clocks()) or len(seen) > 2, 15)
     done(int(not goes_on), f"it {'goes on' if goes_on else 'stands still'}: {seen}")

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Expects: a restore of a lost store fails a moved cluster while its new host is away, and wakes no old copy.
-# CONTROL=1 ends the cut before the store is lost.
+# CONTROL=1 ends the network partition before the store is lost.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *
 from relay import *

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Expects: `retry` does not say `fixed` of runs that are untried, since a driver's reboot has not happened by the verdict.
-# CONTROL=1 draws the fault for another member. The same runs are then `incomplete`, and retry says `no_verdict`.
+# CONTROL=1 generates the fault for another member. The same runs are then `incomplete`, and retry says `no_verdict`.
 set -u
 L=${LOCKSTEP_BIN:?}
 work=$(mktemp -d) || exit 2

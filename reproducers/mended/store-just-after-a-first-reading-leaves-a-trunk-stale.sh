@@ -1,6 +1,6 @@
 #!/bin/bash
-# Expects: a kept trunk "is never stale". Another cluster opens a huge file, which keeps the agent's reader of host files busy.
-# A trunk reads a mapped file meanwhile, and the writer stores to it before the fork. The next run must see that store.
+# Expects: a cached base run "is never stale". Another cluster opens a huge file, which keeps the agent's reader of host files busy.
+# A base run reads a mapped file meanwhile, and the writer stores to it before the fork. The next run must see that store.
 # CONTROL=1 leaves the huge file out. It mounts in a namespace of its own.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 [ -n "${INSIDE:-}" ] || INSIDE=1 LOCKSTEP_BIN=$LOCKSTEP_BIN exec unshare -rm "$0"

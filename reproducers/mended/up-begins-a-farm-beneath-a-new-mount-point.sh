@@ -1,6 +1,6 @@
 #!/bin/bash
-# Expects: `up` begins no farm beneath a mount point that was made anew, though its notes are gone.
-# The mount is in a namespace of its own. CONTROL=1 keeps the notes.
+# Expects: `up` begins no farm beneath a mount point that was made anew, though its marker files are gone.
+# The mount is in a namespace of its own. CONTROL=1 keeps the marker files.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec unshare -m $([ "$UID" = 0 ] || echo -r) python3 -B - <<'PY'
 import contextlib, shlex
 from pathlib import Path

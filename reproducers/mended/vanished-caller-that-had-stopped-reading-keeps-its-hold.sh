@@ -1,6 +1,6 @@
 #!/bin/bash
-# Expects: "a dead caller stops warps for only a few seconds" (docs/how-to/fork.md, "Holds"). The caller is suspended while its command prints, until Linux probes
-# its shut window seldom. CONTROL=1: it goes on reading. Another caller is suspended for as long and does not vanish, so it must lose nothing.
+# Expects: "a dead client stops warps for only a few seconds" (docs/how-to/fork.md, "Holds"). The client is suspended while its command prints, until Linux probes
+# its shut window seldom. CONTROL=1: it goes on reading. Another client is suspended for as long and does not vanish, so it must lose nothing.
 # It runs in a network namespace of its own, so it needs root, and nft and ss.
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare -n "$0"
 ip link set lo up || exit 2

@@ -1,7 +1,7 @@
 """The tests of `benches/suite.py`. Each gives Kubernetes some work around its episode's fault, and checks it.
 
 Its arguments are its settings, as KEY=VALUE. Times are seconds since it started. It exits with `WRONG` if its last
-count is not the one that the settings ask for, and with 1 if anything else is amiss.
+count is not the one that the settings ask for, and with 1 if anything else is wrong.
 """
 
 import json

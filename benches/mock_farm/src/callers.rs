@@ -1,4 +1,4 @@
-//! What callers do meanwhile: they queue the load, time their requests, and check the verdicts.
+//! What clients do meanwhile: they queue the load, time their requests, and check the verdicts.
 
 use crate::{Flags, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};

@@ -1,4 +1,4 @@
-//! Mocks tell a witness of each step that their parts take. A part's count of steps moves with it, so a step that is
+//! Mocks tell a witness of each step that their shards take. A shard's count of steps moves with it, so a step that is
 //! taken twice shows that a cluster has lived twice or gone back.
 
 use lockstep_api::{ClusterId, link};

@@ -61,10 +61,10 @@ pub fn shelf() -> Shelf {
     shelf_folder().map(Shelf::at).unwrap_or_default()
 }
 
-/// Gives a temporary farm another folder for its trunks.
+/// Gives a temporary farm another folder for its base runs.
 pub const TRUNK_SHELF_VARIABLE: &str = "LOCKSTEP_TRUNK_SHELF";
 
-/// Where this user's temporary farms store their trunks.
+/// Where this user's temporary farms store their base runs.
 pub fn trunk_shelf() -> Option<std::path::PathBuf> {
     let usual = || dirs::cache_dir().map(|folder| folder.join("lockstep/trunks-v1"));
     std::env::var_os(TRUNK_SHELF_VARIABLE).map(Into::into).or_else(usual)

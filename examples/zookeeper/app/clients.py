@@ -68,7 +68,7 @@ def expire_session(client: KazooClient, session: int) -> None:
     cut = time.monotonic()
     wait_for("the ephemeral node is gone", lambda: not client.exists("/owner"), every=0.25)
     lasted = time.monotonic() - cut
-    # The owner was last heard at most a second before the cut, and expiry is rounded up to a tick.
+    # The owner was last heard at most a second before the network partition, and expiry is rounded up to a tick.
     assert SESSION_SECONDS - 2 <= lasted <= SESSION_SECONDS + 2 * TICK_SECONDS, f"the session lasted {lasted} s"
     fault(heal=True)
     assert wait_for("the owner is back", lambda: client.exists("/owner")).ephemeralOwner != session

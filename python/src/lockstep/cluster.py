@@ -33,7 +33,9 @@ def nanoseconds(seconds: float) -> int:
 
 def stopped_short(status: Status, until_ns: int) -> LockstepError:
     at, asked = status.clock_ns / 1e9, until_ns / 1e9
-    return LockstepError(f"another request paused the cluster {status.id} at {at} s, on its way to {asked} s", "conflict")
+    return LockstepError(
+        f"another request paused the cluster {status.id} at {at} s, on its way to {asked} s", "conflict"
+    )
 
 
 class Address(NamedTuple):
@@ -97,7 +99,7 @@ class Cluster:
             self._run_on(_LAST_ACT_NS)
         record = self._connection.call("GET", f"{self._path}/record")
         if is_last and (record["reason"] or "").startswith(_NO_CHECK):
-            # The test was the check. A run names this lack only if it owes nothing else.
+            # The test was the check. A run names this lack only if it needs nothing else.
             record |= {"outcome": "pass", "cause": None, "reason": None}
         return record
 
@@ -385,7 +387,7 @@ class Cluster:
         path: str | None = None,
         optional: bool = False,
     ) -> float:
-        """Replaces the conditions of a disk, or of one ``path`` on it, so with none it is sound again."""
+        """Replaces the conditions of a disk, or of one ``path`` on it, so with none it is healthy again."""
         delays = {"flush": _duration(flush), "read": _duration(read), "write": _duration(write)}
         return self._table(
             "disk",
@@ -414,7 +416,7 @@ class Cluster:
         cut: int | None = None,
         optional: bool = False,
     ) -> float:
-        """Flips bits in the files at a path with ``*``, or cuts bytes off one of them. It raises if there is none."""
+        """Flips bits in the files at a path with ``*``, or truncates one of them. It raises if there is none."""
         size = None if cut is None else f"{cut}B"
         return self._table("corrupt", member=member, path=path, bits=bits, offset=offset, cut=size, optional=optional)
 
@@ -552,7 +554,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def hold(self) -> Iterator[None]:
-        """Runs the cluster on the stock clock for the length of the block, so that real clients can talk to it.
+        """Runs the cluster in real time for the length of the block, so that real clients can talk to it.
 
         It raises at the end if the hold was lost, since a warp may then have cut across a request.
         """
@@ -608,7 +610,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def forward(self, member: str, port: int) -> Iterator[Address]:
-        """A local address that leads to a member's TCP port. The cluster runs on the stock clock for the block.
+        """A local address that leads to a member's TCP port. The cluster runs in real time for the block.
 
         An ``advance`` or a ``wait_for_log`` in it warps while no connection is in use.
         """

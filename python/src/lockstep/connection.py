@@ -33,10 +33,10 @@ OWNER_LEASE_S = 30.0
 TRY = "lockstep-try"
 MOMENT = "Lockstep-Moment"
 ORDERS = ("/pause", "/resume", "/faults")
-# One that is overtaken this often races with other callers, and then takes whatever turn its leader gives it.
+# One that is overtaken this often races with other clients, and then takes whatever turn its leader gives it.
 # After as many refusals again its pings must be stale, as from a cache, and it names no moment.
 MOST_OVERTAKINGS = 3
-# The farm removes the clusters of a request that has this header, unless their caller then claims them.
+# The farm removes the clusters of a request that has this header, unless their client then claims them.
 CLAIM = "Lockstep-Claim"
 # The requests by `POST` that are safe to repeat, as all by other methods are.
 # A hold whose answer was lost runs out by itself.

@@ -78,8 +78,8 @@ class Farm:
     ) -> Cluster:
         """Starts an episode file's cluster, and returns with it paused at ``until``.
 
-        Only with ``keep`` does it outlive this process. With ``fresh`` it boots, and uses no stored trunk.
-        It and its forks fail once a host of theirs has been silent for ``patience`` seconds, by default 600.
+        Only with ``keep`` does it outlive this process. With ``fresh`` it boots, and uses no cached base run.
+        It and its forks fail once a host of theirs has been unreachable for ``patience`` seconds, by default 600.
         The other arguments override the file.
         A file from ``Cluster.save`` takes none of those, and starts at its own clock unless ``until`` is later.
         """

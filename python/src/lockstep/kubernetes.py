@@ -43,7 +43,7 @@ class Kubectl:
         self._cluster = cluster
 
     def __call__(self, *words: str | os.PathLike[str], input: str = "") -> str:
-        """Gives the command's output. The cluster follows the stock clock meanwhile, and then pauses again."""
+        """Gives the command's output. The cluster runs in real time meanwhile, and then pauses again."""
         with kubeconfig(self._cluster) as path:
             command = ["kubectl", f"--kubeconfig={path}", f"--cache-dir={path.parent}", *words]
             return subprocess.run(command, input=input, check=True, stdout=subprocess.PIPE, text=True).stdout

@@ -67,7 +67,7 @@ class Failure(BaseModel, frozen=True):
 
 
 class Clue(BaseModel, frozen=True):
-    """Something that was amiss as a run failed, such as a pod that was crashing. It need not be the cause."""
+    """Something that was wrong as a run failed, such as a pod that was crashing. It need not be the cause."""
 
     kind: str
     text: str
@@ -191,7 +191,7 @@ class Forks(BaseModel, frozen=True):
 
 
 class Moment(BaseModel, frozen=True):
-    """Where a failure became likelier. ``luck`` is the chance of such a difference if it did not."""
+    """Where a failure became likelier. ``luck`` is the probability of such a difference if it did not."""
 
     at_ns: int
     later_faults: Literal["kept", "dropped"]
@@ -300,7 +300,7 @@ class FailureGroup(BaseModel, frozen=True):
 
 
 class Finding(BaseModel, frozen=True):
-    """One distinct failure, and how far it was shrunk. A fault and its undoing count as one."""
+    """One distinct failure, and how far it was shrunk. A fault and its recovery action count as one."""
 
     failure: Failure
     count: int
@@ -333,7 +333,7 @@ class NoVerdict(BaseModel, frozen=True):
 
 
 class Coverage(BaseModel, frozen=True):
-    """Faults by action and member, how the signs rose, and where the time went."""
+    """Faults by action and member, how the feedback signals rose, and where the time went."""
 
     faults: dict[str, dict[str, int]]
     signs: list[dict[str, float]]
@@ -365,7 +365,7 @@ class Retry(BaseModel, frozen=True):
 
 
 class Search(BaseModel, frozen=True):
-    """How a search went, as in ``search.json``. Each finding has the folder of results at its place in ``folders``."""
+    """How a search went, as in ``search.json``. ``folders`` has each finding's results, in the same order."""
 
     branches: int
     outcomes: Outcomes

@@ -74,7 +74,7 @@ class Watch:
 
     @property
     def needs_reading(self) -> bool:
-        """An excused copy may still have met a fault of its source."""
+        """An excused copy may still have experienced a fault of its source."""
         return not self.is_excused or bool(self.past and self.past.unmet)
 
 
@@ -218,7 +218,7 @@ def _findings(read: Callable[[], Any]) -> Findings | LockstepError:
 def _faults_met_in_copies(
     watches: dict[str, Watch], found: dict[str, Findings | LockstepError]
 ) -> dict[str, set[tuple[int, str]]]:
-    """For each cluster, the faults that a copy, or a copy of a copy, began with and has met."""
+    """For each cluster, the faults that a copy, or a copy of a copy, began with and has experienced."""
     met: dict[str, set[tuple[int, str]]] = {id: set() for id in watches}
     for id, watch in reversed(watches.items()):
         if watch.past and watch.past.unmet and watch.source in met:

@@ -30,7 +30,7 @@ use tokio::{
 
 /// The name of an episode that takes no time.
 pub const PROBE: &str = "probe";
-/// A real agent reports on a part this often, and so many times, after its start.
+/// A real agent reports on a shard this often, and so many times, after its start.
 const EARLY_REPORTS: (Duration, u32) = (Duration::from_millis(200), 3);
 const MEMORY_BYTES: u64 = 128 << 30;
 
@@ -38,10 +38,10 @@ const MEMORY_BYTES: u64 = 128 << 30;
 pub struct Fleet {
     pub cores: usize,
     pub episode_seconds: RangeInclusive<f64>,
-    /// A batch's episode ends after so many steps. A caller's cluster takes them for ever.
+    /// A batch's episode ends after so many steps. A client's cluster takes them for ever.
     pub steps: u32,
     pub witness: Option<SocketAddr>,
-    /// A planted breach: fenced parts go on.
+    /// A planted breach: fenced shards go on.
     pub ignores_fences: bool,
     /// What each cluster uploads. Without that, a small output comes with its record.
     pub upload: Option<Bytes>,
@@ -107,7 +107,7 @@ struct Mock {
 
 #[derive(Default)]
 struct State {
-    /// How many early reports are still due of each young part.
+    /// How many early reports are still due of each young shard.
     early_reports: HashMap<ClusterId, u32>,
     parts: HashMap<ClusterId, Part>,
     /// That of the latest link.

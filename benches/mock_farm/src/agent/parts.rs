@@ -1,4 +1,4 @@
-//! A mock's parts, which only count steps.
+//! A mock's shards, which only count steps.
 
 use super::{EARLY_REPORTS, Mock, PROBE, State};
 use crate::witness::{self, Step};
@@ -69,7 +69,7 @@ impl State {
 }
 
 impl Mock {
-    /// What changes a part takes effect at once, and so in the order of the link.
+    /// What changes a shard takes effect at once, and so in the order of the link.
     pub(super) fn call(self: &Arc<Self>, cluster: ClusterId, request: Request) -> BoxFuture<'static, Result<Answer>> {
         let state = &mut *self.state.lock();
         let done = match request {
@@ -137,7 +137,7 @@ impl Mock {
         self.state.lock().end(cluster, upload.is_some());
     }
 
-    /// Says whether the part goes on.
+    /// Says whether the shard goes on.
     fn step(&self, cluster: ClusterId) -> Result<bool> {
         let mut state = self.state.lock();
         let part = state.live(cluster)?;

@@ -25,7 +25,7 @@ struct Flags {
     /// The UDP port that hears of each step.
     #[arg(long)]
     witness: Option<SocketAddr>,
-    /// Plant a breach: let fenced parts go on.
+    /// Plant a breach: let fenced shards go on.
     #[arg(long, action = clap::ArgAction::Set, default_value_t = false)]
     ignore_fences: bool,
 }

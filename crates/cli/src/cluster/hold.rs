@@ -1,4 +1,4 @@
-//! `lockstep hold`: runs a local command while a cluster keeps to the stock clock.
+//! `lockstep hold`: runs a local command while a cluster keeps to real time.
 
 use super::{Target, family};
 use crate::{
@@ -10,7 +10,7 @@ use lockstep_api::ClusterId;
 use lockstep_client::Client;
 use std::{ffi::OsString, ops::Range, time::Duration};
 
-/// A caller that dies stops warps for at most this long.
+/// A client that dies stops warps for at most this long.
 const LEASE_MS: u32 = 5000;
 
 #[derive(clap::Args)]

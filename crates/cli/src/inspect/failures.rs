@@ -95,7 +95,7 @@ fn in_folder(path: &Path) -> Result<Option<Vec<FailureGroup>>> {
     let (mut groups, mut found, mut runs, mut branches) = (Groups::default(), BTreeSet::new(), 0, 0);
     // Each finding is its own group's example, and not another that had that failure too.
     let mut others = Vec::new();
-    // A run may have several copies. The branches of a trunk that ended early share its id.
+    // A run may have several copies. The branches of a base run that ended early share its id.
     let mut seen = BTreeSet::new();
     for next in ResultFolder::with_reports(path) {
         let (folder, mut report) = next?;

@@ -61,7 +61,7 @@ impl Picture {
     }
 }
 
-/// A cluster time, a member's place in the record, and its text.
+/// A cluster time, a member's position in the record, and its text.
 #[derive(Serialize)]
 pub struct KeptLine(pub u64, pub usize, pub String);
 

@@ -129,7 +129,7 @@ impl Controller {
         let (etcd, data, is_alone) = (self.etcd.open()?, self.data, self.objects.is_none());
         // An earlier release on etcd made no use of its folder, so several farms may have been given the same.
         let own = data.as_deref().filter(|_| etcd.is_none());
-        // A folder may be mounted late, so it always has a note of its own.
+        // A folder may be mounted late, so it always has a marker file of its own.
         let noted = self.objects.as_ref().filter(|place| own.is_none() || matches!(place, Place::Folder(_)));
         let elsewhere = self.objects.as_ref().map(Place::notes).transpose()?;
         let of_data = own.map(|data| notes_of_folder(data).map(|notes| notes.serving(elsewhere.as_ref())));

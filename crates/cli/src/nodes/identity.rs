@@ -1,4 +1,4 @@
-//! Where `controller` and `up` note their farms, and the flags that begin one and give one up.
+//! Where `controller` and `up` record their farms, and the flags that begin one and give one up.
 
 use crate::exit::{Failure, Result};
 use lockstep_api::FarmId;

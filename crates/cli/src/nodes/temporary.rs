@@ -13,7 +13,7 @@ const CHECK_GAP: Duration = Duration::from_secs(1);
 /// Another program has this many checks in which to give back the room that it took.
 const STUCK_CHECKS: u32 = 10;
 
-/// It reads the caller's shelf and root folders in place.
+/// It reads the client's local cache and root folders in place.
 ///
 /// Dropping it blocks until none of its processes or files is left.
 pub struct LocalFarm {
@@ -61,7 +61,7 @@ impl LocalFarm {
         &self.client
     }
 
-    /// Waits until the trunks that its agents are saving are on the shelf.
+    /// Waits until the base runs that its agents are saving are in the local cache.
     pub async fn await_saves(&self) -> Result<()> {
         let folders = std::fs::read_dir(&self.folder)?.flatten();
         let (done, waited) = tokio::sync::oneshot::channel::<()>();

@@ -67,7 +67,7 @@ impl Up {
         if !controller::has_store(data)
             && let Err(refusal) = own.check_may_be_new()
         {
-            // A yes stands for the flag, and so overrules no note and no mount that is awaited.
+            // A yes stands for the flag, and so overrules no marker file and no mount that is awaited.
             own = identity(SystemTime::now() + DAY)?;
             own.check_may_be_new()?;
             if !is_new_farm_wanted(data)? {

@@ -127,7 +127,7 @@ impl Bench {
         let out = tempfile::tempdir()?;
         let mut command = Command::new(binary);
         command.args(["run", "--json", "--out"]).arg(out.path()).args(self.passed_on.flags()).arg("--").arg(file);
-        // No round may start from a trunk that another has left.
+        // No round may start from a base run that another has left.
         command.env(crate::connection::TRUNK_SHELF_VARIABLE, out.path().join(".trunks"));
         let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().map_err(Failure::bad_path(binary))?;
         let pid = child.id().and_then(|pid| Pid::from_raw(pid.cast_signed()));

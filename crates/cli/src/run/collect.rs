@@ -46,7 +46,7 @@ pub struct Collection<'a> {
     pub cancels: bool,
 }
 
-/// One episode of a batch: its place in the submission, its repeat and its branch.
+/// One episode of a batch: its position in the submission, its repeat and its branch.
 pub type Slot = (u32, u32, Option<u32>);
 
 /// What has been collected so far.

@@ -1,6 +1,7 @@
 //! Finding the whole plan of a run that failed, which its own results may not show.
 //!
-//! A search's run may have been shrunk, a replay may be that of such a run, and a trunk never hears of its branches' faults.
+//! A search's run may have been shrunk, a replay may be that of such a run, and a base run never hears of its branches'
+//! faults.
 
 use crate::exit::Result;
 use futures_util::StreamExt;
@@ -29,7 +30,7 @@ pub struct Place<'a> {
     pub index: Option<u32>,
     /// That episode, if this command submitted it.
     pub episode: Option<&'a Episode>,
-    /// Its place there, if it is a branch.
+    /// Its position there, if it is a branch.
     pub branch: Option<u32>,
 }
 
@@ -71,7 +72,7 @@ impl<'a> WholePlans<'a> {
         Ok(whole.as_ref().map(WholePlan::of))
     }
 
-    /// Only its verdict tells an episode with no branches from a trunk that stands for all of its own.
+    /// Only its verdict tells an episode with no branches from a base run that stands for all of its own.
     async fn is_whole_episode(&self, batch: &Batch, cluster: ClusterId) -> Result<bool> {
         let mut verdicts = self.client.verdicts(&batch.id, false);
         while let Some(verdict) = verdicts.next().await {
@@ -95,7 +96,7 @@ pub fn branch_alone(folder: &Path, submitted: Option<&Episode>, branch: u32) -> 
             .filter(|ran| ran.as_branch.iter().any(|fork| !fork.is_to_own_seed()))
             .ok_or("it ended before its fork");
     };
-    // A trunk that ended before the fork never heard of the branch's faults.
+    // A base run that ended before the fork never heard of the branch's faults.
     let mut alone = submitted.only_branch(branch);
     let (shared, own): (Vec<_>, Vec<_>) = ran.as_branch.into_iter().partition(|fork| fork.is_to_own_seed());
     alone.as_branch.retain(|fork| !fork.is_to_own_seed());

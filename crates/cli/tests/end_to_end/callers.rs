@@ -1,4 +1,4 @@
-//! Outside callers: holds, `exec` and `forward`.
+//! Outside clients: holds, `exec` and `forward`.
 
 use crate::support::{Farm, Running, Scratch, eventually, members::*};
 use rustix::process::Signal;

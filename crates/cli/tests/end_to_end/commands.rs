@@ -7,7 +7,7 @@ use std::{
     process::Stdio,
 };
 
-/// It keeps the stock clock, so that it does not reach its limit between two commands.
+/// It runs in real time, so that it does not reach its limit between two commands.
 const ECHO: &str = r#"
     warp = "off"
     [[member]]

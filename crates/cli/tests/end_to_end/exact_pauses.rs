@@ -1,4 +1,4 @@
-//! The reply to an order that ends in a pause, while other callers run the cluster whenever it pauses.
+//! The reply to an order that ends in a pause, while other clients run the cluster whenever it pauses.
 
 use crate::support::nodes::Nodes;
 use serde_json::json;

@@ -61,7 +61,7 @@ fn a_slow_caller_gets_all_of_a_childs_large_output() {
 fn what_a_command_wrote_before_its_exit_outlasts_a_power_loss() {
     let farm = Farm::up(1);
     let id = start(&farm);
-    // It fills all that lies between it and the caller, its own pipe last.
+    // It fills all that lies between it and the client, its own pipe last.
     let script = "import os, select\nprint(flush=True)\nsent = 0\n\
                   while select.select([], [1], [], 1)[1]: sent += os.write(1, bytes(4096))\n\
                   open('/sent', 'w').write(f'{os.getpid()} {sent}')";

@@ -312,7 +312,7 @@ fn one_of_several(nodes: &Nodes, index: usize) -> Running {
 /// A farm with a leader, a follower and an agent.
 struct Followed {
     follower: Running,
-    /// For a caller that does not know the leader, and finds only the follower until controller 2 starts.
+    /// For a client that does not know the leader, and finds only the follower until controller 2 starts.
     servers: String,
     others: Vec<Running>,
 }

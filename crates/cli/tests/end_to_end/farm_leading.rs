@@ -140,7 +140,7 @@ fn outlast_a_cut(hosts: &[&str]) {
     let _agents = Vec::from_iter(hosts.iter().map(|host| nodes.agent(host, 2)));
     nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
     let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
-    // A request that the cut ends is no sign of a caller.
+    // A request that the network partition ends is no sign of a client.
     let _waiting = wait_for(&nodes, &nodes.start(&napper("e", 9999.0, 0)));
     assert_eq!(nodes.status(&id)["state"], "paused");
 

@@ -95,7 +95,7 @@ fn a_fork_counts_what_the_agent_itself_keeps_for_each_copy() {
     nodes.lockstep(&["fork", &id, "--count", "2", "--paused"]).ok();
 }
 
-/// The cap on kept trunks goes by the figure that placement and shedding do.
+/// The cap on cached base runs goes by the figure that placement and shedding do.
 #[test]
 fn a_cluster_is_as_large_as_its_guests_and_what_the_agent_keeps_for_it() {
     let nodes = Nodes::new(1);

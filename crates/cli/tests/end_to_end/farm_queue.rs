@@ -266,7 +266,7 @@ fn a_callers_spread_cluster_leaves_the_cores_that_it_does_not_use() {
     let nodes = Nodes::new(1);
     let _running = (nodes.controller(0, &["--data", "data"]), ["a", "b", "c", "d"].map(|name| nodes.agent(name, 3)));
     ["a", "b", "c", "d"].into_iter().for_each(|name| nodes.await_host(name, "state", "up"));
-    // They wake in turn, so their parts keep one core busy between them.
+    // They wake in turn, so their shards keep one core busy between them.
     let nap = "import sys, time\nwhile True: time.sleep(4 - (time.monotonic() - int(sys.argv[1])) % 4)";
     let nappers = crate::support::members::member("m", &["python3", "-S", "-c", nap, "{index}"]);
     nodes.start(&format!("limit = '3000d'\nspread = 4\n{nappers}count = 4"));

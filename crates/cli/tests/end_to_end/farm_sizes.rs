@@ -69,7 +69,7 @@ fn a_host_joins_again_with_ended_records_that_no_message_could_hold_together() {
 fn large_verdicts_are_read_a_few_at_a_time() {
     let nodes = Nodes::new(1);
     let (controller, _agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 2));
-    // The trunk fails before its fork, so each branch has its report of 2 MB.
+    // The base run fails before its fork, so each branch has its report of 2 MB.
     let sweep = "[[sweep]]\nseed = 1\ncount = 150\ntrunks = 1\nactions = ['kill']\n";
     let episode = format!("fork_at = '60s'\n{}{}{sweep}", asserter(1000, "exit(1)"), member("n", &["sleep", "1d"]));
     nodes.submit("b", &episode, &[]);

@@ -1,4 +1,4 @@
-//! One sweep on a whole farm: several trunks, late forks, and one trunk on several hosts.
+//! One sweep on a whole farm: several base runs, late forks, and one base run on several hosts.
 
 use crate::support::nodes::{Nodes, kill, spawn};
 use crate::support::{Running, Scratch, eventually};
@@ -125,7 +125,7 @@ fn a_trunks_branches_go_on_elsewhere_when_its_host_and_then_the_leader_die() {
 fn another_host_follows_a_trunk_that_began_as_another_episode() {
     let nodes = Nodes::new(1);
     let (_controller, _first) = (nodes.controller(0, &["--data", "controller"]), machine(&nodes, 0));
-    // Its draw comes after it has taken its own seed. With a `fork_at`, a stored trunk would serve instead.
+    // Its draw comes after it has taken its own seed. With a `fork_at`, a stored base run would serve instead.
     let late = |episode: String| episode.replace("sum(range(2_000_000))", "time.sleep(7)");
     let earlier = format!("name = 'a'\n{MEMBERS}[[fault]]\nat = '5s'\nfreeze = 'victim'").replace("SPIN", "20000000");
     nodes.write("a.toml", late(earlier));

@@ -51,7 +51,7 @@ fn a_partition_replaces_the_others_if_it_says_so_or_an_earlier_version_spelled_i
 fn the_undoing_of_a_drawn_stop_leaves_a_guests_stop() {
     let ticks = "while :; do echo at $(date +%s); sleep 1; done";
     let stops = [("kill", "restart"), ("crash", "relaunch"), ("freeze", "thaw")];
-    // The drawn stop lasts from 5 s to 15 s.
+    // The random stop lasts from 5 s to 15 s.
     for ((stop, start), asked_s) in stops.into_iter().flat_map(|pair| [(pair, 2), (pair, 8)]) {
         let ask = |key| format!("echo '{key} = \"server\"' > /run/lockstep/fault");
         let driver = format!("sleep {asked_s}; {}; sleep {}; {}; sleep 5", ask(stop), 30 - asked_s, ask(start));
@@ -60,7 +60,7 @@ fn the_undoing_of_a_drawn_stop_leaves_a_guests_stop() {
             + &verdict_member("driver", &["sh", "-c", &driver])
             + &format!("[[sweep]]\ncount = 2\nactions = ['{stop}']\ngap = ['4s', '4s']\nlasting = ['10s', '10s']");
         let scratch = Scratch::new();
-        // A drawn stop that always finds the member stopped has tested nothing.
+        // A random stop that always finds the member stopped has tested nothing.
         scratch.run(&episode, &["--hosts", "2"]).exits((asked_s < 5).into());
         let seconds = scratch.rows("episode.sweep-0", "server", "at").concat();
         assert!(seconds.iter().all(|at| !(6..29).contains(at)) && seconds.last() > Some(&30), "{stop}: {seconds:?}");

@@ -115,7 +115,7 @@ fn a_host_file_that_changes_comes_or_goes_retires_the_trunk() {
         ("chmod a+x src/.tool", true, "c\nruns\n"),
         ("mv src/.in last; mv next src/.in", true, "c\nd\n"),
     ] {
-        // Files' times move in ticks, and a change within the trunk's own tick counts as a later one.
+        // Files' times move in ticks, and a change within the base run's own tick counts as a later one.
         nodes.shell(&format!("{change}; sleep 0.05"));
         assert_eq!(boots.insert(boot_of(&nodes, "e", &plain("e"), &[])), is_stale, "{change}");
         assert!(nodes.stdout("e.b", "server").contains(seen), "{change}");

@@ -49,7 +49,7 @@ fn members_that_are_charged_keep_to_one_core_however_many_are_idle() {
     let used_ms = || 10 * guests.iter().map(ticks_of).sum::<u64>();
     let began_ms = used_ms();
     farm.lockstep(&["resume", &pair]).ok();
-    // A part that is moving to the other core is on both for a moment, in which no member runs.
+    // A shard that is moving to the other core is on both for a moment, in which no member runs.
     let mut apart_at_ms = BTreeSet::new();
     eventually("they have worked for as long as lanes need", || {
         if count_cores(&guests) == 1 {

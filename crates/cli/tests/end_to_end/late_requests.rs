@@ -1,4 +1,4 @@
-//! Requests that arrive after their callers have given them up, and given other orders.
+//! Requests that arrive after their clients have given them up, and given other orders.
 
 use crate::support::{
     eventually,

@@ -1,4 +1,4 @@
-//! A pass needs evidence that each member ran and each fault acted, and no drawn fault spoils another's.
+//! A pass needs evidence that each member ran and each fault acted, and no random fault spoils another's.
 
 use crate::support::{Scratch, TWO_HOSTS, members::*};
 

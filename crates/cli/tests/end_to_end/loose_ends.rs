@@ -1,4 +1,4 @@
-//! What a caller leaves behind when it goes, comes late, or names the wrong cluster.
+//! What a client leaves behind when it goes, comes late, or names the wrong cluster.
 
 use crate::support::{
     BINARY, Farm, Finished, Running, Scratch, eventually,

@@ -52,7 +52,7 @@ impl Scratch {
         assert_eq!(sameness(self, id), before);
     }
 
-    /// Starts an episode, moves it at three drawn times within this span, and gives its id and report.
+    /// Starts an episode, moves it at three random times within this span, and gives its id and report.
     fn run_with_moves(&self, start: &[&str], span_ms: u64, dice: &mut SmallRng) -> (String, Value) {
         let id = self.lockstep(&[start, &["--until", "0s"]].concat()).ok();
         for nth in 0..3 {

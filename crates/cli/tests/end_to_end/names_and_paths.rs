@@ -207,7 +207,7 @@ fn faults_that_are_in_force_outlast_a_snapshot() {
     check_like_a_plain_fork(&Scratch::new(), &episode, TWO_HOSTS);
 }
 
-/// The names of all actions that a sweep can draw for members.
+/// The names of all actions that a sweep can generate for members.
 pub fn all_actions() -> Vec<String> {
     let schema = serde_json::to_value(lockstep_episode::json_schema()).unwrap();
     let choices = schema["definitions"]["SweepAction"]["oneOf"].as_array().unwrap().iter();

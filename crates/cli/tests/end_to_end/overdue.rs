@@ -3,7 +3,7 @@
 use crate::support::{eventually, nodes::*, processes::guests_under};
 use rustix::process::{Pid, Signal, kill_process};
 
-/// Stopped guests answer no turn, and the host of the other part gets no vote.
+/// Stopped guests answer no turn, and the host of the other shard gets no vote.
 fn outcome_with_stuck_guests(top: &str, then: impl FnOnce(&Nodes)) -> String {
     let nodes = Nodes::new(1);
     let _controller = nodes.controller(0, &["--data", "data"]);

@@ -11,7 +11,7 @@ use std::fs;
 
 const TALKERS: [&str; 4] = ["m0", "m1", "m2", "judge"];
 
-/// Four members that trade packets and print all that chance or the host could change, under faults.
+/// Four members that trade packets and print all that randomness or the host could change, under faults.
 pub fn chatter(keys: &str) -> String {
     let lossy = "link = { from = 'm0', to = 'judge', latency = '1ms', jitter = '2ms', loss = 0.1 }";
     let (others, judge) = (script("m", "chatter.py", &TALKERS), script("judge", "chatter.py", &TALKERS));
@@ -97,7 +97,7 @@ fn with_free_computing_a_run_that_lost_its_host_has_the_same_digest() {
     let episode = chatter("computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'");
     scratch.run(&episode, &[]).ok();
     let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("first", 1));
-    // On the stock clock it is still running when its host dies.
+    // In real time it is still running when its host dies.
     nodes.submit("batch", &episode, &["--warp", "off"]);
     eventually("it has run", || {
         let clusters = nodes.lockstep(&["status", "--json"]).json_lines();

@@ -45,7 +45,7 @@ fn a_sweeps_faults_come_though_its_trunk_failed_before_the_fork_or_a_shrink_drop
         let farm = Farm::up(1);
         fail(&farm, &format!("fork_at = '{fork_at}'\n{}{SWEEP}", faults(&[1, 9])));
         farm.lockstep(&["shrink", "out/e.sweep-0"]).ok();
-        // The file no longer draws them, so only the folders can tell.
+        // The file no longer generates them, so only the folders can tell.
         farm.write("e.toml", format!("{MEMBER}{}", faults(&[1, 9])));
         for folder in ["out/e.sweep-0", "shrunk/e.sweep-0"] {
             assert_eq!(conclusion(&farm, folder, &["most=12"]), "still_fails", "{fork_at} {folder}");
@@ -102,7 +102,7 @@ fn what_a_fault_must_meet_comes_from_new_runs_of_the_old_programs() {
         member = [{ name = 'db', command = ['sh', '-c', '[ -e /booted ] && {check}; : > /booted; sync; sleep 1d'] },
             { name = 'cache', command = ['sleep', '1d'] }, { name = 'driver', verdict = true, command = ['sleep', '60'] }]"#;
     farm.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(1);
-    // 9b1f49ad noted nothing of a disk fault that met no request.
+    // 9b1f49ad noted nothing of a disk fault that hit no request.
     let mut file: Value = farm.read("out/e.sweep-0/record.json").parse().unwrap();
     file["record"]["unmet_needs"].take();
     let cache = &mut file["record"]["members"][1];
@@ -134,7 +134,7 @@ fn a_run_that_is_fetched_by_its_id_has_its_whole_plan_or_none() {
     farm.lockstep(&["shrink", "out/e.sweep-0"]).ok();
     farm.lockstep(&["replay", "shrunk/e.sweep-0"]).exits(1);
     fail(&farm, &faults(&[1, 9]));
-    // A patience of 12 s is enough for the trunk's fault, and not for the sweep's.
+    // A patience of 12 s is enough for the base run's fault, and not for the sweep's.
     for (folder, of_half_a_fix) in [
         ("shrunk/e.sweep-0", "still_fails"),
         ("out/e.sweep-0", "no_verdict"),

@@ -12,7 +12,7 @@ fn agent(nodes: &Nodes, name: &str, has_helper: bool) -> Running {
     nodes.shell(&format!("mkdir -m 755 {name}-src; ! {has_helper} || cp /bin/true {name}-src/helper"));
     let script = "mount --bind $1-src /usr/src && \
                   exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name $1 --data $1 --cores 2 --listen $2";
-    // With an address of its own it counts as another machine, and so is given trunks to replay.
+    // With an address of its own it counts as another machine, and so is given base runs to replay.
     let listen = format!("127.0.0.{}:0", name.as_bytes()[0]);
     let running = spawn(nodes.other_command("unshare", &["-rm", "sh", "-c", script, BINARY, name, &listen]));
     nodes.await_host(name, "state", "up");
@@ -58,7 +58,7 @@ fn a_host_that_lacks_a_program_is_closed_and_named_until_it_has_that() {
 fn a_trunk_that_lacked_a_program_gives_no_branch_its_verdict() {
     let nodes = Nodes::new(1);
     let _farm = farm(&nodes);
-    // Other hosts replay what the trunk did not find, and each branch fails for that only after its fork.
+    // Other hosts replay what the base run did not find, and each branch fails for that only after its fork.
     let late = CALLS_HELPER.replace("/usr/src/helper; sleep 3", "/usr/src/helper || bad=1; sleep 3; exit ${bad:-0}");
     let branches = String::from_iter((0..12).map(|nth| format!("[[branch]]\nname = 'b{nth}'\n")));
     nodes.submit("forked", &format!("fork_at = '1s'\n{late}{branches}"), &[]);

@@ -276,7 +276,7 @@ const HIDING_PLACES: [&str; 12] = [
     "trap '' HUP INT TERM USR1; @",
 ];
 
-/// A driver in one to three such places, each a script of a drawn shell. It gives the outermost script.
+/// A driver in one to three such places, each a script of a random shell. It gives the outermost script.
 fn draw_script(scratch: &Scratch, dice: &mut StdRng) -> String {
     let mut command = "driver".to_owned();
     for depth in 0..*[1, 2, 3].choose(dice).unwrap() {

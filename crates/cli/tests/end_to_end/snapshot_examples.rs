@@ -1,4 +1,4 @@
-//! The examples, forked through snapshots at drawn times and with every kind of fault in force.
+//! The examples, forked through snapshots at random times and with every kind of fault in force.
 
 use crate::{
     snapshots::{BRANCHES, check_like_a_plain_fork, digests},

@@ -167,7 +167,7 @@ fn a_farm_shares_stages_among_its_hosts_and_with_callers() {
         assert_eq!(project.check(&farm, &format!("episode.b{branch}"))[..5], first[..5]);
     }
     replay(&farm, "episode.b29");
-    // A caller's pause may come before a stage, or after all.
+    // A client's pause may come before a stage, or after all.
     for (until, steps) in [("6.5s", 2), ("9s", 3)] {
         let id = farm.lockstep(&["start", "episode.toml", "--until", until]).ok();
         let logs = farm.lockstep(&["logs", id.trim(), "test"]).ok();

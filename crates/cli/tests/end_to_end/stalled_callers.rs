@@ -1,4 +1,4 @@
-//! Thousands of one team's callers that stall hold up neither the leader nor another team.
+//! Thousands of one team's clients that stall hold up neither the leader nor another team.
 
 use crate::support::{
     eventually,
@@ -56,7 +56,7 @@ fn another_team_gets_its_verdict_beside(requests: &[&str]) {
         let is_sending = request.starts_with("PUT");
         let body = if is_sending { (&saved[..600], 100 << 20) } else { Default::default() };
         let callers = crowd(&nodes, &red, CALLERS, &request, body);
-        // A busy agent may be late with a stream, and its caller is then told to ask again.
+        // A busy agent may be late with a stream, and its client is then told to ask again.
         let statuses = Vec::from_iter(callers.iter().filter(|_| !is_sending).map(status));
         assert!(statuses.iter().all(|status| ["200", "503"].contains(&&**status)), "{request}: {statuses:?}");
         assert!(is_sending || statuses.contains(&"200".into()), "{request}");

@@ -32,7 +32,7 @@ fn a_starved_host_is_named_and_gets_only_the_work_that_no_other_can_take() {
     let nodes = Nodes::new(1);
     let controller = nodes.controller(0, &["--data", "data"]);
     let _farm = (nodes.machine("a", 2), nodes.machine("b", 1), controller);
-    // A caller's cluster stays where it is, so the host stays starved.
+    // A client's cluster stays where it is, so the host stays starved.
     nodes.write("a.starves", "");
     let id = nodes.start(DRAWS);
     let doubt = eventually("it is named", || nodes.host("a").unwrap()["doubt"].as_str().map(str::to_owned));

@@ -32,7 +32,7 @@ pub fn check_the_ended_batch(nodes: &Nodes) {
 }
 
 /// The archive has what `lockstep up` of that commit left when it was stopped: a batch and a cluster that had ended, and
-/// a batch with two verdicts, two lost attempts, a paused trunk, two running branches and two queued ones.
+/// a batch with two verdicts, two lost attempts, a paused base run, two running branches and two queued ones.
 #[test]
 fn the_store_and_queue_of_3e5d2b2_open_whole() {
     let nodes = unpack("3e5d2b2", "data");

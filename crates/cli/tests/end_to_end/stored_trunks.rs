@@ -1,4 +1,4 @@
-//! Trunks outlive their agents, in a farm's object store or on the shelf, under the rules of kept ones.
+//! Base runs outlive their agents, in a farm's object store or in the local cache, under the rules of kept ones.
 
 use crate::kept_trunks::{boot_of, draws, episode, plain, write};
 use crate::support::nodes::{Nodes, kill, spawn};

@@ -359,7 +359,7 @@ fn output_that_outlasts_a_command_is_passed_on_but_a_daemon_is_not_waited_for() 
 fn nor_is_it_lost_to_a_slow_caller() {
     let farm = Farm::up(1);
     let id = farm.start(&member("m", &["sleep", "1d"]), &["--until", "1s"]);
-    // It fills all that lies between it and the caller, however much that is.
+    // It fills all that lies between it and the client, however much that is.
     let script = "import os, select, time\nprint(flush=True)\n\
                   while select.select([], [1], [], 1)[1]: os.write(1, bytes(4096))\n\
                   if os.fork(): os._exit(0)\n\

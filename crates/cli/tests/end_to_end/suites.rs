@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
-/// A server that counts its callers, so a test can tell whether it has the cluster to itself.
+/// A server that counts its clients, so a test can tell whether it has the cluster to itself.
 const CLUSTER: &str = r#"
 [[member]]
 name = "db"

@@ -1,4 +1,4 @@
-//! Teams that share a farm each have their own batches, clusters, uploads and trunks.
+//! Teams that share a farm each have their own batches, clusters, uploads and base runs.
 
 use crate::support::nodes::{Nodes, kill, napper};
 use crate::support::{Farm, Finished, Running, Scratch};

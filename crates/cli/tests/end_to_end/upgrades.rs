@@ -1,4 +1,4 @@
-//! A caller's cluster that an orderly stop cannot move leaves its output and its results in the store.
+//! A client's cluster that an orderly stop cannot move leaves its output and its results in the store.
 
 use crate::support::{Running, nodes::*};
 use rustix::process::Signal;

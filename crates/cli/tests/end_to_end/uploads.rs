@@ -23,7 +23,7 @@ fn large(word: &str) -> Vec<u8> {
     word.bytes().chain(filler).collect()
 }
 
-/// Runs the episode, and gives the inodes that the large uploads in its results have on the shelf.
+/// Runs the episode, and gives the inodes that the large uploads in its results have in the local cache.
 #[track_caller]
 fn run(scratch: &Scratch, out: &str, printed: &str) -> BTreeSet<u64> {
     scratch.write("e.toml", episode()).lockstep(&["run", "e.toml", "--out", out]).ok();

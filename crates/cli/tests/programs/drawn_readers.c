@@ -1,4 +1,4 @@
-// Generates code in every kind of mapping, amid drawn calls that change how the host protects it. Each `rdtsc` must give the guest's time.
+// Generates code in every kind of mapping, amid random calls that change how the host protects it. Each `rdtsc` must give the guest's time.
 #include "../guest/check.h"
 #include <sys/mman.h>
 

@@ -21,7 +21,7 @@ static void meet(void) {
 
 #define BY(who, ...) ({ if (side == (who)) { __VA_ARGS__; } meet(); })
 
-// Prints what each of its drawn calls on one open file answers.
+// Prints what each of its random calls on one open file answers.
 static void drawn(void) {
     int file = OK(open("file", O_RDWR | O_CREAT, 0644)), ends[2];
     OK(pipe2(ends, O_NONBLOCK));

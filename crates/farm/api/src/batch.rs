@@ -26,7 +26,7 @@ pub struct Submission {
     /// The most clusters that the batch may have at once.
     #[schema(minimum = 1)]
     pub jobs: Option<u32>,
-    /// Boot every trunk, even where a kept one would serve. A `repeat` above 1 does that too.
+    /// Boot every base run, even where a cached one could be used. A `repeat` above 1 does that too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub fresh: bool,
     /// Also store each warp log, which can take megabytes.
@@ -43,7 +43,7 @@ pub struct Submission {
     /// What the batch is of, such as its commit. There may be 32, each with a value of up to 500 bytes.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
-    /// Of a team's batches, those with the highest get its places first. The default is 0.
+    /// Among a team's batches, those with the highest priority run first. The default is 0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = -1000, maximum = 1000)]
     pub priority: Option<i32>,
@@ -60,7 +60,7 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 0, maximum = 9_007_199_254_740_991u64)]
     pub supersede_order: Option<u64>,
-    /// Cancel the batch if this caller stops renewing its lease.
+    /// Cancel the batch if this client stops renewing its lease.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<Owner>,
     /// Start the episodes of these names first, as their reports give them. Only the first 1,000 count. Those that the
@@ -154,7 +154,7 @@ impl Submission {
 /// A batch's progress. Each branch of each repeat counts as one episode.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Batch {
-    /// Its name if it is the caller's team's, and otherwise `NAME@TEAM`.
+    /// Its name if it is the client's team's, and otherwise `NAME@TEAM`.
     pub id: String,
     #[serde(default)]
     pub team: Team,
@@ -179,7 +179,7 @@ pub struct Batch {
     pub queued: u64,
     pub running: u64,
     pub passed: u64,
-    /// The branches of sweeps that missed a drawn fault, and so have not survived it.
+    /// The branches of sweeps that missed a random fault, and so have not survived it.
     #[serde(default)]
     pub untried: u64,
     pub failed: u64,

@@ -1,13 +1,14 @@
-//! The list of the trunks that are stored as snapshots, and the rules on how long and how often each may serve.
+//! The list of the base runs that are stored as snapshots, and the rules on how long and how often each may serve.
 //!
-//! A farm's leader keeps one, and so does each user's shelf. A snapshot is listed before it is written, so one that is not listed is garbage.
+//! A farm's leader keeps one, and so does each user's local cache. A snapshot is listed before it is written, so one
+//! that is not listed is garbage.
 
 use crate::{ClusterId, Space};
 use lockstep_episode::PrefixKey;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// A branch has its trunk's date, and programs may hold that against their files, such as certificates.
+/// A branch has its base run's date, and programs may hold that against their files, such as certificates.
 pub const MAX_AGE: Duration = Duration::from_secs(12 * 3600);
 /// A long run's checkpoint serves only that run's own later attempts and replays, which keep its date anyway.
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(7 * 86_400);
@@ -22,7 +23,7 @@ pub const MAX_ALIKE: usize = 64;
 /// Snapshots take no more than this share of the room that their disk would have without them.
 const DISK_SHARE: u64 = 4;
 
-/// A [`Label`]'s key. Other builds, and other [kinds of CPU](crate::link::Load::cpu_kind), have trunks of their own.
+/// A [`Label`]'s key. Other builds, and other [kinds of CPU](crate::link::Load::cpu_kind), have base runs of their own.
 pub fn key_for(prefix: PrefixKey, build: &str, cpu_kind: u64) -> [u8; 32] {
     blake3::hash(&crate::link::encode(&(prefix, build, cpu_kind))).into()
 }
@@ -36,7 +37,7 @@ pub struct Label {
     pub at_ns: u64,
     /// If it lies along a recording, a digest of its faults and forks.
     pub past: Option<[u8; 32]>,
-    /// The cluster that booted. All its trunks draw on one count of branches.
+    /// The cluster that booted. All its base runs draw on one count of branches.
     pub boot: ClusterId,
     /// The date that it booted with.
     pub epoch_ns: u64,
@@ -51,7 +52,7 @@ pub enum Snapshot {
     Whole {
         bytes: u64,
     },
-    /// Agents may still keep the trunk, so its count of branches stays.
+    /// Agents may still keep the base run, so its count of branches stays.
     Gone,
 }
 
@@ -65,7 +66,7 @@ pub struct StoredTrunk {
     used_s: u64,
 }
 
-/// The answer to each is the trunks that it concerns, as they are afterwards. None means no.
+/// The answer to each is the base runs that it concerns, as they are afterwards. None means no.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// The last used comes last.
@@ -214,7 +215,7 @@ impl Catalog {
         new
     }
 
-    /// Drops what is too old or over the caps, and names the trunks that have changed or gone.
+    /// Drops what is too old or over the caps, and names the base runs that have changed or gone.
     pub fn trim(&mut self, caps: Caps, now_s: u64) -> Vec<ClusterId> {
         let mut changed = Vec::from_iter(self.0.extract_if(.., |trunk| !trunk.is_current(now_s)));
         changed.extend(self.0.drain(..self.0.len().saturating_sub(caps.trunks)));

@@ -1,4 +1,4 @@
-//! Clusters, and what callers ask of one.
+//! Clusters, and what clients ask of one.
 
 use crate::{Error, ErrorKind, Report, Team};
 use lockstep_episode::Episode;
@@ -53,7 +53,7 @@ pub struct Cluster {
     pub name: String,
     pub state: ClusterState,
     /// In a list of clusters, this and the counts are as last reported, up to a second ago. For a cluster that has
-    /// failed they are the highest that were heard of. For a caller's, they are never lower than in an earlier reply.
+    /// failed they are the highest that were heard of. For a client's, they are never lower than in an earlier reply.
     pub clock_ns: u64,
     pub limit_ns: u64,
     pub warps: u64,
@@ -87,7 +87,7 @@ pub enum ClusterState {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MemberStatus {
-    /// Its place in the episode file.
+    /// Its position in the episode file.
     pub index: u16,
     pub host: String,
     pub address: String,
@@ -124,16 +124,16 @@ pub struct StartRequest {
     pub until_ns: Option<u64>,
     /// Without one, the cluster stays until it is removed.
     pub owner: Option<Owner>,
-    /// Run from the boot, even if a stored trunk lies on the way to `until_ns`.
+    /// Run from the boot, even if a stored base run lies on the way to `until_ns`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub fresh: bool,
 }
 
-/// A caller whose clusters are removed when it stops renewing its lease.
+/// A client whose clusters are removed when it stops renewing its lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Owner {
-    /// Chosen by the caller, such as a random one.
+    /// Chosen by the client, such as a random one.
     #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$")]
     pub name: String,
     /// The most real time between two renewals.

@@ -1,4 +1,4 @@
-//! The farm's agents, as callers see them.
+//! The farm's agents, as clients see them.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -55,7 +55,7 @@ pub enum HostState {
     Up,
     /// Its clusters move to other hosts, and it gets nothing new.
     Draining,
-    /// Its disk, its files or its speed are unfit, so it gets nothing new until that is mended.
+    /// Its disk, its files or its speed are unfit, so it gets nothing new until that is fixed.
     Closed,
     /// It has gone quiet, and gets nothing new until it is heard from.
     Silent,

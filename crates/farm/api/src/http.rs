@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-/// On the request for a WebSocket, it has the number of its caller's lifeline.
+/// On the request for a WebSocket, it has the number of its client's lifeline.
 pub const LIFELINE_HEADER: &str = "lockstep-lifeline";
 /// Has `ID.N` for try `N` of one request. The leader refuses a try that a later one has overtaken.
 pub const TRY_HEADER: &str = "lockstep-try";
 /// Has a random number, by which `GET /v1/requests/{id}` says whether the farm is still serving the request.
 pub const REQUEST_HEADER: &str = "lockstep-request";
-/// Says that the caller will claim the clusters that it asks for, once it has their ids.
+/// Says that the client will claim the clusters that it asks for, once it has their ids.
 pub const CLAIM_HEADER: &str = "lockstep-claim";
 /// Asks that a log which lacks lost members end in good order, so that any cut is a failure.
 pub const LOSS_ALLOWED_HEADER: &str = "lockstep-loss-allowed";

@@ -1,4 +1,4 @@
-//! The farm's HTTP API: what callers, controllers and agents say to each other.
+//! The farm's HTTP API: what clients, controllers and agents say to each other.
 
 mod batch;
 pub mod catalog;

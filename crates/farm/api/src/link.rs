@@ -49,12 +49,12 @@ pub fn knock(incarnation: u64) -> Vec<u8> {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToController {
-    /// The first message. A part that has ended is `Uploading` here, and its record follows.
+    /// The first message. A shard that has ended is `Uploading` here, and its record follows.
     Hello {
         agent: Box<Agent>,
         load: Load,
         parts: Vec<(ClusterId, PartState)>,
-        /// Of those parts, the ones that a move has touched.
+        /// Of those shards, the ones that a move has touched.
         moved: HashMap<ClusterId, Standing>,
     },
     Load(Load),
@@ -69,7 +69,7 @@ pub enum ToController {
     },
     /// The last message on a link that has gone quiet. The agent lives, and so keeps its whole lease.
     Redialling,
-    /// It has removed a fenced part, since the store's record is not of that.
+    /// It has removed a fenced shard, since the store's record is not of that.
     Dropped(ClusterId),
 }
 
@@ -84,7 +84,7 @@ pub enum ToAgent {
     /// Answers `Hello` and each `Load`. An agent with no link tries these others, to learn whether it is cut off.
     Heard {
         witnesses: Vec<SocketAddr>,
-        /// It is to become empty, or is closed, so it keeps no trunks.
+        /// It is to become empty, or is closed, so it keeps no base runs.
         draining: bool,
     },
     /// How far the farm's state has got. The agent gives that back, as `seen` in the URL of each later link.
@@ -100,12 +100,12 @@ pub enum ToAgent {
     Parcel {
         call: u64,
         cluster: ClusterId,
-        /// It is a [`Request::Prepare`], so the part counts as held from now on.
+        /// It is a [`Request::Prepare`], so the shard counts as held from now on.
         prepares: bool,
     },
-    /// Ends a part as failed. It still hands in its output.
+    /// Ends a shard as failed. It still hands in its output.
     Abort(ClusterId),
-    /// Ends a part if need be, and forgets it.
+    /// Ends a shard if need be, and forgets it.
     Remove(ClusterId),
 }
 
@@ -124,7 +124,7 @@ pub struct Agent {
     pub home: u64,
     pub cores: usize,
     pub memory_bytes: u64,
-    /// How many descriptors it can spare for parts.
+    /// How many descriptors it can spare for shards.
     pub descriptors: u64,
     /// The farm forgets it when it goes.
     #[serde(default)]
@@ -152,7 +152,7 @@ pub struct Load {
     pub modules: Vec<String>,
     /// How many more processes the machine can spare.
     pub available_processes: u64,
-    /// The most processes that a part and all its copies may have together.
+    /// The most processes that a shard and all its copies may have together.
     pub group_processes: u64,
     /// A report between two heartbeats has only those that have just started.
     pub parts: Vec<(ClusterId, PartLoad)>,
@@ -178,15 +178,16 @@ pub struct KeptTrunk {
     pub left: u32,
 }
 
-/// What an episode asks of a kept trunk.
+/// What an episode asks of a cached base run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prefix {
-    /// In time order. It starts at the last that has a trunk, and leaves one at each later point that is wanted.
+    /// In time order. It starts at the last that has a base run, and leaves one at each later point that is wanted.
     pub points: Vec<SharedPoint>,
     pub branches: u32,
-    /// Set if it follows a recording. The latest trunk along that serves it, and trunks are kept at these times, in order.
+    /// Set if it follows a recording. The latest base run along that serves it, and base runs are kept at these times,
+    /// in order.
     pub stops_ns: Option<[u64; 2]>,
-    /// The boot that this recording begins with, if its trunk at the last point may be kept.
+    /// The boot that this recording begins with, if its base run at the last point may be kept.
     pub origin: Option<ClusterId>,
     pub start: Start,
 }
@@ -194,12 +195,12 @@ pub struct Prefix {
 /// Where the leader would have a launch start from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Start {
-    /// Any trunk that serves, or else a boot.
+    /// Any base run that serves, or else a boot.
     #[default]
     Anywhere,
-    /// A boot, since its batch will need more trunks than there are.
+    /// A boot, since its batch will need more base runs than there are.
     Boot,
-    /// The stored trunk of this boot, if that serves.
+    /// The stored base run of this boot, if that serves.
     Stored(ClusterId),
 }
 
@@ -224,7 +225,7 @@ pub struct PartLoad {
     pub has_failed: bool,
 }
 
-/// The state of one host's part of a cluster.
+/// The state of one host's shard of a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PartState {
     Preparing,
@@ -249,33 +250,33 @@ impl PartState {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Fetches a new part's files and looks for its programs. [`ErrorKind::BadInput`] means that this host cannot
+    /// Fetches a new shard's files and looks for its programs. [`ErrorKind::BadInput`] means that this host cannot
     /// run it, now or later.
     Prepare(Box<LaunchSpec>),
-    /// Starts a part, once every part is prepared.
+    /// Starts a shard, once every shard is prepared.
     Launch,
-    /// Both at once, for a cluster of one part. It is never a parcel.
+    /// Both at once, for a cluster of one shard. It is never a parcel.
     ///
     /// Each of these three may be sent again on another link. It is done once, and has the same answer.
     Start(Box<LaunchSpec>),
-    /// Answers once a part has passed this point of its prefix. A refusal says why it has left no trunk there.
+    /// Answers once a shard has passed this point of its prefix. A refusal says why it has left no base run there.
     AwaitTrunk(PrefixKey),
     Command(Command),
-    /// Answers once the part is not running, or runs only for commands, connections and holds.
+    /// Answers once the shard is not running, or runs only for commands, connections and holds.
     Settle,
-    /// Copies a part at the fork stop that this lease keeps. A copy that is not committed within the lease ends.
+    /// Copies a shard at the fork stop that this lease keeps. A copy that is not committed within the lease ends.
     Fork {
         lease: u64,
         copies: Vec<(ClusterId, Option<Branch>)>,
         lease_ms: u64,
     },
-    /// In place of a launch, makes a prepared part from the snapshot with this digest. It is then like a fork's copy.
+    /// In place of a launch, makes a prepared shard from the snapshot with this digest. It is then like a fork's copy.
     Restore {
         digest: String,
         lease_ms: u64,
     },
     Move(Step),
-    /// Hands in the output that an ended part has withheld, or that the object store has lost.
+    /// Hands in the output that an ended shard has withheld, or that the object store has lost.
     HandIn,
     /// Like [`ToAgent::Remove`], and answers once the guests are gone.
     Remove,
@@ -288,39 +289,39 @@ pub enum Request {
         team: crate::Team,
         target: Target,
     },
-    /// [`Command::Release`] for a caller that may repeat its `order`. A repeat gets the answer of the first try.
+    /// [`Command::Release`] for a client that may repeat its `order`. A repeat gets the answer of the first try.
     ReleaseOnce {
         order: u64,
         lease: u64,
     },
-    /// Has a part that was [left](PartState::Left) hand in its files under this number, and then end.
+    /// Has a shard that was [left](PartState::Left) hand in its files under this number, and then end.
     HandInLeft {
         part: u16,
-        /// For a part that has none of its own.
+        /// For a shard that has none of its own.
         record: Box<Record>,
     },
     /// Fetches and unpacks an episode's files, which a launch will soon need. It is of no cluster.
     Fetch(Box<Episode>),
 }
 
-/// What a running part can be asked to do.
+/// What a running shard can be asked to do.
 ///
-/// `Pause`, `Resume`, `Fault`, `ForkStop`, `Commit` and `CutOff` go to part 0, which leads the others through them in order.
-/// The exception is a `Fault` that signals a process, which goes to its member's part.
+/// `Pause`, `Resume`, `Fault`, `ForkStop`, `Commit` and `CutOff` go to shard 0, which leads the others through them in order.
+/// The exception is a `Fault` that signals a process, which goes to its member's shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// Answers [`Answer::At`] once every part has stopped at that one reading.
+    /// Answers [`Answer::At`] once every shard has stopped at that one reading.
     Pause,
     /// Answers [`Answer::At`] once running. With `until_ns` it pauses there, or at once if that is past.
     Resume { until_ns: Option<u64> },
-    /// The same for a caller that may repeat its `order`. A repeat changes nothing, since it could undo a later order.
+    /// The same for a client that may repeat its `order`. A repeat changes nothing, since it could undo a later order.
     ResumeOnce { order: u64, until_ns: Option<u64> },
-    /// Answers [`Answer::At`] once every part has stopped for the fault, so that no guest runs without it.
+    /// Answers [`Answer::At`] once every shard has stopped for the fault, so that no guest runs without it.
     Fault(FaultLine),
     /// Answers [`Answer::Lease`] once no warp can begin. None does until the lease is released or runs out.
-    /// One that `yields` does not hold while the cluster is on its way to a time that a caller has set.
+    /// One that `yields` does not hold while the cluster is on its way to a time that a client has set.
     Hold { lease_ms: u64, yields: bool },
-    /// Answers [`Answer::Lease`] once every part stands still at one reading, for [`Request::Fork`].
+    /// Answers [`Answer::Lease`] once every shard stands still at one reading, for [`Request::Fork`].
     /// When the lease is released or runs out, the cluster goes on if it was running.
     ForkStop { lease_ms: u64 },
     /// Extends a lease, counting from now, and answers [`Answer::Lease`].
@@ -329,21 +330,21 @@ pub enum Command {
     RunFor { lease: u64 },
     /// Ends a lease, and answers [`Answer::At`] with the last reading that it covered.
     Release { lease: u64 },
-    /// Keeps a fork's copy, on all its parts. Answers [`Answer::At`].
+    /// Keeps a fork's copy, on all its shards. Answers [`Answer::At`].
     Commit { resume: bool },
     /// Ends the whole cluster, running or paused, as incomplete unless a check has failed. Its output is handed in as
     /// usual. Answers [`Answer::At`].
     CutOff { reason: String },
-    /// Makes the warp log durable and the part's files current, and answers [`Answer::Status`].
+    /// Makes the warp log durable and the shard's files current, and answers [`Answer::Status`].
     Status,
-    /// The same, once this part has reached the stop of a [`Command::ForkStop`] that another part answered.
+    /// The same, once this shard has reached the stop of a [`Command::ForkStop`] that another shard answered.
     StatusAt { lease: u64 },
     /// Answers [`Answer::Status`] as of the last pause, though commands, connections and holds may have run the
     /// cluster since. It is refused once the cluster has been resumed.
     StatusAtPause,
     /// Like `Status`, but answers [`Answer::Record`] with the record so far.
     Record,
-    /// Writes the recording so far to the folder of a part that is paused.
+    /// Writes the recording so far to the folder of a shard that is paused.
     SaveRecording,
 }
 
@@ -359,25 +360,25 @@ impl From<Step> for Request {
     }
 }
 
-/// All that an agent needs to run a part.
+/// All that an agent needs to run a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LaunchSpec {
     /// Its [outline](Episode::outline), since each fork brings its own branches.
     pub episode: Episode,
-    /// Every part's agent.
+    /// Every shard's agent.
     pub agents: Vec<Agent>,
     pub part: u16,
     /// The date at cluster time zero. The controller reads it, so hosts' dates do not matter.
     pub epoch_ns: u64,
     pub until_ns: Option<u64>,
     pub keeping: Keeping,
-    /// A caller started it, and may ask for any fault.
+    /// A client started it, and may ask for any fault.
     pub steered: bool,
-    /// A kept trunk with this prefix may stand in for the first part of the run.
+    /// A cached base run with this prefix may stand in for the first part of the run.
     pub prefix: Option<Prefix>,
     /// Its seed, or that from which its branches derive theirs, if it may have booted with another.
     pub own_seed: Option<u64>,
-    /// If it follows a trunk's head: that one's prefix, and the cluster that booted for it.
+    /// If it follows a base run's head: that one's prefix, and the cluster that booted for it.
     pub head: Option<(PrefixKey, ClusterId)>,
     /// The earlier attempts from whose checkpoints it may go on, oldest first.
     pub lost_attempts: Vec<ClusterId>,
@@ -387,7 +388,7 @@ pub struct LaunchSpec {
     pub has_other_hosts: bool,
 }
 
-/// What a part hands in when it ends, and its copies too.
+/// What a shard hands in when it ends, and its copies too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Keeping {
     Output(KeepPasses),
@@ -409,7 +410,7 @@ impl Keeping {
         matches!(self, Self::OutputAndWarps(_))
     }
 
-    /// How much of its output a part hands in. One of several cannot know that its cluster has passed.
+    /// How much of its output a shard hands in. One of several cannot know that its cluster has passed.
     pub fn of_output(self, parts: usize, record: &Record) -> KeepPasses {
         match self {
             Self::Output(kept) | Self::OutputAndWarps(kept) if parts == 1 && record.outcome == Some(Outcome::Pass) => {
@@ -419,14 +420,14 @@ impl Keeping {
         }
     }
 
-    /// The parts of a spread cluster may not agree on its outcome, so they withhold nothing.
+    /// The shards of a spread cluster may not agree on its outcome, so they withhold nothing.
     pub fn withholds(self, parts: usize, record: &Record) -> bool {
         let is_clean = matches!(record.outcome, Some(Outcome::Pass | Outcome::Untried | Outcome::Incomplete));
         self == Self::Nothing || self == Self::Failures && parts == 1 && is_clean
     }
 }
 
-/// The part that runs a member. Members are dealt out in turn, so that a service's replicas land on different hosts.
+/// The shard that runs a member. Members are dealt out in turn, so that a service's replicas land on different hosts.
 pub fn part_of(member: usize, parts: usize) -> usize {
     member % parts
 }
@@ -462,16 +463,16 @@ pub enum Target {
     Logs(LogQuery),
     /// A [`crate::WarpRecord`] a line.
     Warps,
-    /// The part's folder, as a tar archive.
+    /// The shard's folder, as a tar archive.
     Output,
-    /// The same with only the recording and the episode as it ran, of a part that is paused or has ended.
+    /// The same with only the recording and the episode as it ran, of a shard that is paused or has ended.
     Recording,
-    /// A paused part's share of a [saved cluster](crate::saved), as tar archives, at the fork stop that this lease keeps.
+    /// A paused shard's share of a [saved cluster](crate::saved), as tar archives, at the fork stop that this lease keeps.
     Saved {
         lease: u64,
         lease_ms: u64,
     },
-    /// A fenced part, for its new host.
+    /// A fenced shard, for its new host.
     Departure,
 }
 
@@ -500,7 +501,7 @@ pub struct PartStatus {
     pub warps: u64,
     /// The sum of all warps.
     pub offset_ns: u64,
-    /// Only this part's.
+    /// Only this shard's.
     pub members: Vec<PartMember>,
     pub checked_only_to_ns: Option<u64>,
 }
@@ -516,7 +517,7 @@ pub struct PartMember {
     pub moved_to: Option<std::net::Ipv4Addr>,
 }
 
-/// What a part hands in when it ends.
+/// What a shard hands in when it ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Upload {

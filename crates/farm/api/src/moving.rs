@@ -9,31 +9,31 @@ pub use lockstep_moving::{Change, Event, Fate, Finding, Placement, Recorded, Reg
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Move {
     pub id: Try,
-    /// Every part's agent afterwards.
+    /// Every shard's agent afterwards.
     pub agents: Vec<Agent>,
 }
 
-/// The steps of a move, in order. None ends it: each fenced part's agent asks the leader for the placement.
+/// The steps of a move, in order. None ends it: each fenced shard's agent asks the leader for the placement.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
-    /// Answers with the spec from which another host can prepare this part.
+    /// Answers with the spec from which another host can prepare this shard.
     Describe,
     /// Is refused if this host cannot connect to that one just now.
     Reach(Agent),
-    /// Answers once the part has no open stream, or is refused after a moment.
+    /// Answers once the shard has no open stream, or is refused after a moment.
     AwaitStreams,
     /// The same, but after that moment it cuts them.
     CutStreams,
-    /// Fences a part at the fork stop that this lease keeps. It is refused while a caller is being served.
+    /// Fences a shard at the fork stop that this lease keeps. It is refused while a client is being served.
     Fence { lease: u64, attempt: Move },
-    /// Takes a fenced part's snapshot.
+    /// Takes a fenced shard's snapshot.
     Pack,
-    /// Makes a prepared part from that snapshot, and leaves it fenced too. It waits longer for a transfer that seems to
+    /// Makes a prepared shard from that snapshot, and leaves it fenced too. It waits longer for a transfer that seems to
     /// have stalled for each earlier try that has failed.
     Arrive { attempt: Move, failures: u32 },
 }
 
-/// A part that has been fenced.
+/// A shard that has been fenced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fenced {
     pub clock_ns: u64,

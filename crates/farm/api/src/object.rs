@@ -1,4 +1,4 @@
-//! The objects that agents and callers move themselves, and the routes by which they can avoid the leader.
+//! The objects that agents and clients move themselves, and the routes by which they can avoid the leader.
 
 use crate::{ClusterId, Error, ErrorKind, Result, is_digest, link::Upload, seal};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ pub const URL_LIFE: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub enum Object {
-    /// What a part of one attempt hands in.
+    /// What a shard of one attempt hands in.
     Part { cluster: ClusterId, kind: Upload, part: u16 },
     /// Its name follows [`crate::NAME_RULE`], and must always mean the same bytes.
     Snapshot(String),

@@ -35,7 +35,7 @@ pub fn pipe<I: Pieces>(open: impl FnOnce() -> io::Result<I> + Send + 'static) ->
     chunks.filter(|chunk| ready(!chunk.as_ref().is_ok_and(bytes::Bytes::is_empty))).fuse().boxed()
 }
 
-/// For a [`pipe`] that a caller reads. All such share a few threads, and leave the rest to the farm's own work.
+/// For a [`pipe`] that a client reads. All such share a few threads, and leave the rest to the farm's own work.
 pub fn in_turns(bytes: ByteStream) -> ByteStream {
     static TURNS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(8);
     let next = async |mut bytes: ByteStream| {

@@ -1,4 +1,4 @@
-//! Shares out something that callers hold for as long as they like, with no need to know how many teams will come.
+//! Shares out something that clients hold for as long as they like, with no need to know how many teams will come.
 
 use crate::Team;
 use parking_lot::Mutex;

@@ -27,7 +27,7 @@ pub struct Position {
     /// It rises with each restore.
     pub epoch: u64,
     pub entry: u64,
-    /// That of the term that wrote it, since a store that has gone back gives its number out again.
+    /// That of the term that wrote it, since a store that has been rolled back gives its number out again.
     pub nonce: u64,
     /// When it was written, by its leader's date. A restore gives up nothing that came after it.
     #[serde(default)]

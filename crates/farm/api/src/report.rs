@@ -64,7 +64,7 @@ pub struct Report {
     /// all waited for something else within the base latency,
     #[serde(default)]
     pub short_gap_seconds: f64,
-    /// or all were idle and time passed at the stock rate.
+    /// or all were idle and time passed at the real rate.
     #[serde(default)]
     pub paced_seconds: f64,
     /// The last exit code of each member whose command has ended.
@@ -101,7 +101,7 @@ pub struct Report {
     #[serde(default)]
     pub missing_files: BTreeMap<String, Vec<MissingFile>>,
     pub notices: Vec<Notice>,
-    /// Its own. A branch of a kept trunk has that trunk's chance up to the fork.
+    /// Its own. A branch of a cached base run has that base run's randomness up to the fork.
     #[serde(default)]
     pub seed: Option<u64>,
     /// At cluster time 0, as in `2027-01-05T12:00:00Z`.
@@ -157,7 +157,8 @@ pub struct AppliedFault {
     pub source: Option<FaultSource>,
 }
 
-/// For each kind of fault that was drawn, such as `kill`, `signal kubelet` or `port 2379`, whether any found something to act on.
+/// For each kind of fault that was generated, such as `kill`, `signal kubelet` or `port 2379`, whether any found
+/// something to act on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrawnFaults(pub BTreeMap<String, bool>);
 

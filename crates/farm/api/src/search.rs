@@ -30,7 +30,7 @@ impl SearchSettings {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RetrySettings {
-    /// The failed run's record. Its members' signs tell at which lines the faults came.
+    /// The failed run's record. Its members' feedback signals tell at which lines the faults came.
     pub record: Record,
     /// Which of that run's failures is meant. Without it a retry is about all that are not muted, and a shrink about the first.
     #[serde(default)]
@@ -44,7 +44,7 @@ pub struct RetrySettings {
     pub plan: Option<WholePlan>,
 }
 
-/// All faults that a run was to have: its trunk's and its branch's, before any shrink, and also those that never came.
+/// All faults that a run was to have: its base run's and its branch's, before any shrink, and also those that never came.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WholePlan {
@@ -95,14 +95,14 @@ pub struct SearchStatus {
     /// How many branches have ended.
     pub branches: u64,
     pub outcomes: Outcomes,
-    /// How many of them ended before any drawn fault had acted.
+    /// How many of them ended before any random fault had acted.
     pub branches_without_faults: u64,
     /// How many runs went into shrinking.
     pub shrink_runs: u64,
     /// How many runs the farm could not finish, and why it could not finish the last of them.
     pub lost_runs: u64,
     pub last_loss: Option<String>,
-    /// How many distinct signs have been seen: shapes of line, exits and assertions.
+    /// How many distinct feedback signals have been seen: shapes of line, exits and assertions.
     pub signs: u64,
     /// How many runs are kept to grow from.
     pub states: u64,
@@ -121,7 +121,7 @@ pub struct SearchStatus {
     pub muted_passes: u64,
     pub coverage: Coverage,
     pub drawn_faults: crate::DrawnFaults,
-    /// Why its drawn faults make for no pass, if they do.
+    /// Why its random faults make for no pass, if they do.
     #[serde(default)]
     pub untested: Option<String>,
     /// Set for a retry, whose findings are the failures of the second episode.
@@ -154,9 +154,9 @@ impl SearchStatus {
 /// What became of the branches that began. Each is counted once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Outcomes {
-    /// Its checks passed, even if that was before the last fault that was drawn for it.
+    /// Its checks passed, even if that was before the last fault that was generated for it.
     pub passed: u64,
-    /// Its checks passed, but one of the faults that were drawn for it found nothing to act on, or none acted.
+    /// Its checks passed, but one of the faults that were generated for it found nothing to act on, or none acted.
     #[serde(default)]
     pub untried: u64,
     pub failed: u64,
@@ -212,10 +212,10 @@ pub enum NoVerdictKind {
 /// What a search has tried.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Coverage {
-    /// By action and then by member, how many drawn faults happened in branches that got a verdict. A fault that branches
+    /// By action and then by member, how many random faults happened in branches that got a verdict. A fault that branches
     /// share counts once. What the sweeps allow and no branch had reads 0.
     pub faults: BTreeMap<String, BTreeMap<String, u64>>,
-    /// How the number of signs rose. The last point is at the last new sign.
+    /// How the number of feedback signals rose. The last point is at the last new signal.
     pub signs: Vec<SignCount>,
     pub core_seconds: CoreSeconds,
     /// The instrumented programs, with the edges that any branch reached.
@@ -284,7 +284,7 @@ pub struct Retried {
     /// The new programs' runs that have passed the failure's own faults, and are not in `after` until they have had their other plans.
     #[serde(default)]
     pub unfinished_passes: u32,
-    /// If the two failed equally often, the chance that no more than this share of the failures would be the new ones'.
+    /// If the two failed equally often, the probability that no more than this share of the failures would be the new ones'.
     pub chance: f64,
     pub conclusion: Conclusion,
 }
@@ -336,7 +336,7 @@ pub struct Finding {
     /// The real time, and the branches, that it took to find.
     pub found_after_seconds: f64,
     pub found_after_branches: u64,
-    /// How many faults it had when it was found, and has now. A fault and its undoing count as one.
+    /// How many faults it had when it was found, and has now. A fault and its recovery action count as one.
     pub faults_found: u32,
     pub faults: u32,
     /// Shrinking has ended: no single fault can be dropped.

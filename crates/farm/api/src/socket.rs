@@ -24,25 +24,25 @@ pub type FrameStream = Pin<Box<dyn Stream<Item = Result<Frame>> + Send>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
-    /// 0, from the caller: a command's input, or bytes for a port.
+    /// 0, from the client: a command's input, or bytes for a port.
     Input(Bytes),
     /// 1: a command's standard output, or bytes from a port.
     Output(Bytes),
     /// 2: a command's standard error.
     Errors(Bytes),
-    /// 3, from the caller: no more input will come.
+    /// 3, from the client: no more input will come.
     InputEnd,
-    /// 3 and then 1, from the caller: nor will anybody read a port's bytes. An earlier release takes it for another 3.
+    /// 3 and then 1, from the client: nor will anybody read a port's bytes. An earlier release takes it for another 3.
     Deserted,
     /// 4, last: a command's exit code in JSON, or 0 when a port's connection has closed.
     Exit(i32),
     /// 5, last: an [`Error`] in JSON.
     Failed(Error),
-    /// 6: no more will come from a port, which may still take input. Only a caller that asks for it gets it.
+    /// 6: no more will come from a port, which may still take input. Only a client that asks for it gets it.
     OutputEnd,
-    /// 7: a command has exited with this code in JSON, and its output may go on. Only a caller that asks for it gets it.
+    /// 7: a command has exited with this code in JSON, and its output may go on. Only a client that asks for it gets it.
     Exited(i32),
-    /// 8: that output is cut off, for this reason in UTF-8. It is for the same callers.
+    /// 8: that output is cut off, for this reason in UTF-8. It is for the same clients.
     Cut(String),
 }
 

@@ -1,4 +1,4 @@
-//! How agents that need the same upload or stored trunk at the same time get its chunks from each other.
+//! How agents that need the same upload or stored base run at the same time get its chunks from each other.
 //!
 //! The leader only says where each chunk should come from. An agent checks the whole against its digest, and takes from
 //! the object store whatever it does not get, so no peer can cost it more than time.

@@ -49,7 +49,7 @@ impl Team {
         }
     }
 
-    /// Makes a trunk's key this team's own, so that no other team's episodes start from it.
+    /// Makes a base run's key this team's own, so that no other team's episodes start from it.
     pub fn claim(&self, key: &mut PrefixKey) {
         if let Some(name) = &self.0 {
             key.0 = blake3::keyed_hash(&key.0, name.as_bytes()).into();

@@ -27,7 +27,7 @@ const PIECES_AT_ONCE: usize = 4;
 type Wanted = (Source, Vec<PathBuf>);
 
 struct Uploaded {
-    /// Each piece's place in the whole, and its name on the farm.
+    /// Each piece's position in the whole, and its name on the farm.
     pieces: Vec<(String, Source)>,
     dropped: Vec<PathBuf>,
     owners: Vec<(PathBuf, [u32; 2])>,
@@ -155,7 +155,7 @@ impl Client {
         Ok(spawn_blocking(move || shelf.find(&digest)).await?)
     }
 
-    /// Keeps an archive on the shelf for a farm that reads it there, or else gives it back.
+    /// Keeps an archive in the local cache for a farm that reads it there, or else gives it back.
     fn lend(&self, archive: Archive) -> Result<(), Archive> {
         let Some(lent) = self.lent.as_ref().filter(|_| archive.is_shelved()) else { return Err(archive) };
         lent.lock().insert(archive.digest.clone(), archive);

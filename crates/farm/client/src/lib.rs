@@ -59,7 +59,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(20);
 /// and for one that does, and may be reading a slow store.
 const SLOW_ANSWER_PATIENCE: Duration = Duration::from_secs(600);
 const KEEP_ALIVE_GAP: Duration = Duration::from_secs(2);
-/// An order that is overtaken this often races with other callers, and then takes whatever turn its leader gives it.
+/// An order that is overtaken this often races with other clients, and then takes whatever turn its leader gives it.
 /// After as many refusals again its pings must be stale, as from a cache, and it names no moment.
 const MOST_OVERTAKINGS: usize = 3;
 const RETRY_GAP: Duration = Duration::from_millis(200);
@@ -99,7 +99,7 @@ pub struct Client {
     /// Is told why a request keeps waiting.
     on_wait: fn(&Error),
     shelf: Shelf,
-    /// For a farm that reads the shelf itself, the archives that it needs.
+    /// For a farm that reads the local cache itself, the archives that it needs.
     lent: Option<Arc<Mutex<HashMap<String, Archive>>>>,
     unwanted: Option<Arc<Unwanted>>,
 }
@@ -206,7 +206,7 @@ impl Client {
         Self { shelf, ..self }
     }
 
-    /// For a farm that reads the shelf and root folders in place, so that [`Client::upload`] leaves them there.
+    /// For a farm that reads the local cache and root folders in place, so that [`Client::upload`] leaves them there.
     pub fn sharing_files(self) -> Self {
         Self { lent: Some(Arc::default()), ..self }
     }

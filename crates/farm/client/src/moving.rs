@@ -44,7 +44,7 @@ impl Client {
         futures_util::future::select_all(self.servers.iter().map(|server| Box::pin(keep_asking(server)))).await.0
     }
 
-    /// For an agent: the part that is moving to it, as a tar archive.
+    /// For an agent: the shard that is moving to it, as a tar archive.
     pub async fn departure(&self, id: ClusterId, attempt: Placement, part: u16) -> Result<ByteStream> {
         self.download(&["link", "moves", &id.to_string(), &attempt.0.to_string(), &part.to_string()], &()).await
     }

@@ -38,7 +38,7 @@ impl Tries {
 
 /// Batches.
 impl Client {
-    /// Queues a batch under an id of the caller's choice, such as [`random_name`]. The same submission under the same
+    /// Queues a batch under an id of the client's choice, such as [`random_name`]. The same submission under the same
     /// id is not run again. The batch is durable when this returns.
     pub async fn submit(&self, id: &str, submission: &Submission) -> Result<Batch> {
         let request = numbered(|| self.request(Method::PUT, &["batches", id]).json(submission));
@@ -97,7 +97,7 @@ impl Client {
 
 /// Clusters.
 impl Client {
-    /// Starts a cluster for the caller to work with. It is not run again if it loses a host.
+    /// Starts a cluster for the client to work with. It is not run again if it loses a host.
     pub async fn start(&self, request: &StartRequest) -> Result<Cluster> {
         loop {
             let (has_settled, mut cluster): (_, Cluster) = self.make_clusters(&["clusters"], request).await?;
@@ -117,7 +117,7 @@ impl Client {
         }
     }
 
-    /// A proxy may pass a request on when its caller has gone, so the farm keeps new clusters only if they are claimed, which
+    /// A proxy may pass a request on when its client has gone, so the farm keeps new clusters only if they are claimed, which
     /// those of an earlier try never are. It also says whether they have got to where they were asked to pause.
     async fn make_clusters<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<(bool, T)> {
         let request = || self.request(Method::POST, path).header(CLAIM_HEADER, 1).header("prefer", "respond-async");
@@ -139,7 +139,7 @@ impl Client {
         }
     }
 
-    /// Those that are on hosts now, and those that callers started and have not removed.
+    /// Those that are on hosts now, and those that clients started and have not removed.
     pub async fn clusters(&self) -> Result<Vec<Cluster>> {
         self.get(&["clusters"]).await
     }
@@ -314,7 +314,7 @@ impl Client {
         self.ask_at_length(|| self.request(Method::POST, &["clusters", &id.to_string(), "recording"])).await
     }
 
-    /// Fills a folder, made if need be, with the files of all the cluster's parts, as [`lockstep_record`] lists them.
+    /// Fills a folder, made if need be, with the files of all the cluster's shards, as [`lockstep_record`] lists them.
     /// A cluster that failed may lack some or all of them, so this gives the number of members whose files were lost.
     pub async fn save_output(&self, id: ClusterId, folder: &Path) -> Result<usize> {
         self.patiently(|| async {

@@ -1,4 +1,4 @@
-//! Sending a request again. A caller gives up after a minute with no leader, or ten minutes of failures under one.
+//! Sending a request again. A client gives up after a minute with no leader, or ten minutes of failures under one.
 
 use super::{Client, RETRY_GAP, controllers::STALL};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// What has failed for this long, with a leader all the while, has no outage to blame.
 const LONGEST_FAILURE: Duration = Duration::from_secs(600);
-/// How long a caller whose batch the farm has accepted waits for a leader, while some controller answers.
+/// How long a client whose batch the farm has accepted waits for a leader, while some controller answers.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(3600);
 /// A shorter wait is no news, since a change of leader takes some seconds.
 const NOTABLE_WAIT: Duration = Duration::from_secs(10);
@@ -24,7 +24,8 @@ pub(super) fn patience() -> Duration {
 }
 
 /// Repeats an attempt while its error `may_pass`. From its first failure on, it also keeps asking whether a leader answers,
-/// since an attempt that takes long and then fails does not say. A wait for a silent host is no part of `longest_failure`.
+/// since an attempt that takes long and then fails does not say. A wait for an unreachable host is no part of
+/// `longest_failure`.
 async fn repeat<T, F: Future<Output = Result<T>>, P: Future<Output = bool>>(
     mut attempt: impl FnMut() -> F,
     mut may_pass: impl FnMut(&Error) -> bool,
@@ -47,7 +48,7 @@ async fn repeat<T, F: Future<Output = Result<T>>, P: Future<Output = bool>>(
         }
     };
     let keep_trying = async {
-        // The last ping is for a caller that has itself stood still.
+        // The last ping is for a client that has itself stood still.
         while { answered.lock().elapsed() < patience() } || ping().await {
             if error.is_of_silent_host() {
                 *excused.lock() = Instant::now();
@@ -176,7 +177,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_request_that_always_fails_under_a_leader_is_given_up_unless_it_waits_for_a_cluster_or_its_host() {
-        // The second in which it ends, if within an hour. There is no leader, or the host is silent, in those spells.
+        // The second in which it ends, if within an hour. There is no leader, or the host is unreachable, in those spells.
         let given_up_s = async |longest_failure, unled_s: Range<u64>, silent_s: Range<u64>| {
             let began = Instant::now();
             let now_s = || began.elapsed().as_secs();

@@ -1,4 +1,4 @@
-//! The values of a Compose file, each with its place. Every scalar is text, since a variable may stand for any of them.
+//! The values of a Compose file, each with its location. Every scalar is text, since a variable may stand for any of them.
 
 use crate::Result;
 use indexmap::IndexMap;

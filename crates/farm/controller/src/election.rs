@@ -279,7 +279,7 @@ impl<'a> Election<'a> {
             identity.write_notes_within(if self.lasting.is_alone { LONE_NOTE_PATIENCE } else { LEASE / 2 })
         };
         let serve = async {
-            // Nothing is confirmed before a note says that there is a farm here.
+            // Nothing is confirmed before a marker file says that there is a farm here.
             note().await;
             let farm = appender.state().farm;
             // Deleting may be what makes room for it.

@@ -1,6 +1,6 @@
 //! A farm that a restore has halted. No try at a move can be committed any more, and the epoch has not ended yet.
 //!
-//! So controllers tell fenced parts what that epoch's next leader would have. Once the restore is over, nobody can.
+//! So controllers tell fenced shards what that epoch's next leader would have. Once the restore is over, nobody can.
 
 use crate::{Controller, farm};
 use lockstep_api::{ClusterId, Error, Result, moving::Recorded};

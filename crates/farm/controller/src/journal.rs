@@ -128,7 +128,7 @@ impl Journal {
         self.backend.durable()
     }
 
-    /// The same where no caller waits, so that the commit may gather more writes first.
+    /// The same where no client waits, so that the commit may gather more writes first.
     pub fn next_commit(&self) -> BoxFuture<'static, Result<()>> {
         self.backend.next_commit()
     }

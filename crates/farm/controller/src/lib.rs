@@ -1,6 +1,6 @@
 //! The controller: the queue, placement, verdicts and the HTTP API.
 //!
-//! A controller keeps nothing of its own but a note of which farm it serves.
+//! A controller keeps nothing of its own but a marker file of which farm it serves.
 //! Of those that share an object store, one leads for a term: it loads the farm's state,
 //! holds the agents' links and writes every change back. The others pass requests on to it, and take over if it stops.
 
@@ -53,7 +53,7 @@ pub struct Config {
     pub may_differ: Vec<std::path::PathBuf>,
     /// The share of batches' time that goes on replaying their runs on other hosts.
     pub audit_share: f64,
-    /// Episodes may name files that were not uploaded. It suits only a farm that is all on its one caller's machine.
+    /// Episodes may name files that were not uploaded. It suits only a farm that is all on its one client's machine.
     pub shares_files: bool,
     /// It has started agents on its own machine.
     pub has_own_hosts: bool,

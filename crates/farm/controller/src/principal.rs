@@ -42,7 +42,7 @@ impl Principal {
         self.term.is_cancelled()
     }
 
-    /// Whoever holds the farm's token, which may be a caller or a node.
+    /// Whoever holds the farm's token, which may be a client or a node.
     pub fn operator() -> Self {
         Self::new(Grant { team: Team::OPERATOR, can: [Right::Submit, Right::Read, Right::Exec, Right::ReadAll].into() })
     }
@@ -91,7 +91,7 @@ impl Principal {
         }
     }
 
-    /// Gives a batch the id by which this caller knows it.
+    /// Gives a batch the id by which this client knows it.
     pub fn name_batch(&self, batch: api::Batch) -> api::Batch {
         api::Batch { id: self.team().batch_id(&batch.id), ..batch }
     }

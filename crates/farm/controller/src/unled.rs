@@ -12,7 +12,7 @@ pub struct Unled {
     state: State,
     /// The store that it is yet to be imported from, and that one's head.
     earlier: Option<(Arc<OldStore>, Option<Vec<u8>>)>,
-    /// It is loaded when a caller first asks, and its term ends with this.
+    /// It is loaded when a client first asks, and its term ends with this.
     farm: OnceCell<(Arc<Leader>, DropGuard)>,
 }
 

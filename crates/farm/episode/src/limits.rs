@@ -10,7 +10,7 @@ pub const MAX_FAULTS: usize = 10_000;
 pub const MAX_BRANCHES_FAULTS: usize = 2_000_000;
 /// What a file's members, or a Compose project's files, come to with every variable, count and alias spelled out.
 pub const MAX_EXPANDED_BYTES: usize = 256 << 20;
-/// Branches of one episode, drawn ones included.
+/// Branches of one episode, random ones included.
 pub const MAX_BRANCHES: usize = 10_000;
 /// The size of an episode file.
 pub const MAX_EPISODE_FILE_BYTES: u64 = 4 << 20;
@@ -51,12 +51,12 @@ pub const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
 pub const DEFAULT_DISK_BYTES: u64 = 4 << 30;
 /// The default `output`.
 pub const DEFAULT_OUTPUT_BYTES: u64 = 2 << 30;
-/// Programs seed their own generators at boot, so branches of one trunk make many of the same choices.
+/// Programs seed their own generators at boot, so branches of one base run make many of the same choices.
 pub const BRANCHES_PER_TRUNK: u32 = 50;
 /// The most paths in a member's `follow`.
 pub const MAX_FOLLOWED_PATHS: usize = 64;
 
-/// For how long a caller's cluster waits for a silent host, unless it says otherwise.
+/// For how long a client's cluster waits for an unreachable host, unless it says otherwise.
 pub const DEFAULT_PATIENCE_NS: u64 = 600_000_000_000;
 /// A farm counts no host as lost any sooner.
 pub const LEAST_PATIENCE_NS: u64 = 10_000_000_000;

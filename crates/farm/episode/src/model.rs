@@ -32,10 +32,10 @@ pub struct Episode {
     /// Taking this much real time ends the episode as incomplete.
     #[serde(default)]
     pub real_limit_ns: Option<u64>,
-    /// For how much real time a caller's cluster waits for a host that is silent. It changes no run.
+    /// For how much real time a client's cluster waits for a host that is unreachable. It changes no run.
     #[serde(default)]
     pub patience_ns: Option<u64>,
-    /// All chance comes from it. Without it, the farm draws one when it accepts the episode.
+    /// The seed of all randomness. Without it, the farm chooses one when it accepts the episode.
     #[serde(default)]
     pub seed: Option<u64>,
     /// The date at cluster time 0, from the Unix epoch. Without it, when the farm accepts the episode.
@@ -89,13 +89,13 @@ pub struct Episode {
     #[serde(default)]
     pub default_duration: bool,
     pub branches: Vec<Branch>,
-    /// The rules by which branches were drawn, for a search to go by.
+    /// The rules by which branches were generated, for a search to go by.
     #[serde(default)]
     pub sweeps: Vec<Sweep>,
-    /// Note in the record when each shape of line was printed, for a search to go by.
+    /// Record when each shape of line was printed, for a search to go by.
     #[serde(default)]
     pub signs: bool,
-    /// Shapes of line, each with a time. No line of that shape near that time is left out of the signs.
+    /// Shapes of line, each with a time. No line of that shape near that time is left out of the feedback signals.
     #[serde(default)]
     pub cues: Vec<(u32, u64)>,
     /// In time order. At each, the cluster becomes that branch as a copy would, though it is not copied.
@@ -117,7 +117,7 @@ pub struct Follow {
     pub until_ns: Option<u64>,
 }
 
-/// Where a run became a branch: from then on members read this name, and chance comes from its own seed.
+/// Where a run became a branch: from then on members read this name, and randomness comes from its own seed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
@@ -127,7 +127,7 @@ pub struct ForkPoint {
     /// How many of the faults at that very time come before the fork.
     #[serde(default)]
     pub after_faults: u32,
-    /// A caller made the copy, so members do not read its name.
+    /// A client made the copy, so members do not read its name.
     #[serde(default)]
     pub unnamed: bool,
     /// The seed from which the branch derives its own, if that is not the one that the run had until then.
@@ -139,11 +139,11 @@ pub struct ForkPoint {
 }
 
 impl ForkPoint {
-    /// No caller's copy has this name, since those are named by their clusters' ids.
+    /// No client's copy has this name, since those are named by their clusters' ids.
     const OWN_SEED: &str = "own-seed";
 
     /// Where a run that began as another episode goes from one seed to its own. That makes it no branch.
-    /// It has the bits in which the two differ, so that another seed at the boot gives other chance from here on too.
+    /// It has the bits in which the two differ, so that another seed at the boot gives other randomness from here on too.
     pub fn to_own_seed([from, own]: [u64; 2], at_ns: u64, after_faults: u32) -> Self {
         Self {
             at_ns,
@@ -187,7 +187,7 @@ pub enum Computing {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Warp {
-    /// The stock clock.
+    /// Real time.
     Off,
     /// No timer is early or late.
     #[default]
@@ -331,7 +331,7 @@ pub struct Branch {
 }
 
 impl Branch {
-    /// No sweep has drawn any of its faults.
+    /// No sweep has generated any of its faults.
     pub fn is_written(&self) -> bool {
         !self.faults.iter().any(|fault| fault.drawn)
     }
@@ -531,7 +531,7 @@ impl Episode {
         }
     }
 
-    /// For how long a caller's cluster waits for a host that is silent.
+    /// For how long a client's cluster waits for a host that is unreachable.
     pub fn patience(&self) -> std::time::Duration {
         std::time::Duration::from_nanos(self.patience_ns.unwrap_or(crate::limits::DEFAULT_PATIENCE_NS))
     }

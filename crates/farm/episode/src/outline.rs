@@ -11,7 +11,7 @@ impl Action {
 }
 
 impl Episode {
-    /// A copy whose size does not grow with its branches' faults. A trunk needs only their names, and to know which
+    /// A copy whose size does not grow with its branches' faults. A base run needs only their names, and to know which
     /// members they may start again, so the first branch has one such fault for each of those, and no branch has others.
     pub fn outline(&self) -> Self {
         let mut restarts = BTreeMap::new();

@@ -3,7 +3,7 @@
 use crate::{Computing, Episode, Member};
 use serde::{Deserialize, Serialize};
 
-/// A digest of all that can affect a run up to some cluster time, but for its host and for chance that nobody has named.
+/// A digest of all that can affect a run up to some cluster time, but for its host and for randomness that nobody has named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PrefixKey(pub [u8; 32]);
 
@@ -19,7 +19,7 @@ pub(crate) struct Past {
     /// A digest of each boot and fault, with the first time at which a pause has that behind it. The last has no
     /// digest: from then on the run is its own.
     changes: Vec<(u64, Option<[u8; 32]>)>,
-    /// A trunk at a `fork_at` serves those that have none too.
+    /// A base run at a `fork_at` serves those that have none too.
     has_no_fork_at: bool,
     limit_ns: u64,
 }

@@ -21,9 +21,9 @@ pub fn repeat_seed(seed: u64, repeat: u32) -> u64 {
     if repeat == 0 { seed } else { derive_seed(seed, &format!("repeat {repeat}")) }
 }
 
-/// The seed with which a trunk boots. The first has the episode's own.
+/// The seed with which a base run boots. The first has the episode's own.
 ///
-/// A trunk's seed is marked as such and stays as it is, so that `--branch` gives the same run with the seed that was
+/// A base run's seed is marked as such and stays as it is, so that `--branch` gives the same run with the seed that was
 /// submitted and with the one that was reported.
 pub fn trunk_seed(seed: u64, trunk: u16) -> u64 {
     const MARK: u64 = (1 << 20) - 1;
@@ -53,9 +53,10 @@ impl crate::Episode {
         self
     }
 
-    /// The same run, with all its chance derived from `seed`, so that another seed gives other chance after each fork too.
+    /// The same run, with all its randomness derived from `seed`, so that another seed gives other randomness after
+    /// each fork too.
     ///
-    /// A branch that grew from another episode's trunk has a seed in its fork, which replaces the run's.
+    /// A branch that grew from another episode's base run has a seed in its fork, which replaces the run's.
     pub fn with_one_seed(mut self) -> Self {
         let mut seed = self.seed.unwrap_or(0);
         for mut fork in std::mem::take(&mut self.as_branch) {

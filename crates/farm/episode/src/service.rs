@@ -65,7 +65,7 @@ pub struct Service {
     pub owners: BTreeMap<String, [u32; 2]>,
     /// These run one after the other, once its command has started. One that has run to its end runs again only after a wipe.
     pub post_start: Vec<Hook>,
-    /// No such fault is drawn for it.
+    /// No such fault is generated for it.
     pub spared: BTreeSet<FaultClass>,
     /// Format 4 set it for a service that published or exposed a port. It has no effect.
     pub has_ports: bool,
@@ -196,7 +196,7 @@ pub struct Hook {
     pub is_privileged: bool,
 }
 
-/// The kinds of fault that a service can be spared.
+/// The kinds of fault that a service can be exempt from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, schemars::JsonSchema)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
@@ -338,7 +338,7 @@ impl Episode {
         })
     }
 
-    /// Whether an action would hit a member that is to be spared it.
+    /// Whether an action would hit a member that is to be exempt from it.
     pub(crate) fn hits_spared(&self, action: &Action) -> bool {
         let is_spared = |kind, member: &u16| self.members[usize::from(*member)].is_spared(kind);
         action.drawn_as().is_some_and(|kind| action.members().iter().any(|member| is_spared(kind, member)))

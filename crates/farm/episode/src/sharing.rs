@@ -1,7 +1,7 @@
 //! Where the episodes of one batch part ways, so that what they have in common runs once.
 //!
 //! They are sorted by their pasts, as the words of a dictionary are. Each then has most in common with the one before it,
-//! and a trunk is needed only from one to the next few.
+//! and a base run is needed only from one to the next few.
 
 use crate::{Episode, PrefixKey, limits::BRANCHES_PER_TRUNK, prefix::Past};
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use std::{
     collections::{HashMap, HashSet},
 };
 
-/// This many boots that others wait for go ahead of all else. More would leave more trunks than an agent keeps.
+/// This many boots that others wait for go ahead of all else. More would leave more base runs than an agent keeps.
 const EARLY_BOOTS: usize = 8;
 
 /// A cluster time up to which an episode's run may be another's too.
@@ -31,7 +31,7 @@ impl SharedPoint {
         Self { at_ns, key, takers: None, steps: None }
     }
 
-    /// Whether a run that comes by should leave a trunk.
+    /// Whether a run that comes by should leave a base run.
     pub fn is_wanted(&self) -> bool {
         self.takers != Some(0)
     }
@@ -67,18 +67,18 @@ impl Episode {
         Heft { cpus, boot_ns: stage_ns.saturating_add(self.fork_at_ns.unwrap_or(0)) }
     }
 
-    /// The `fork_at` of one of its trunks, if another episode's run may stand in for that.
+    /// The `fork_at` of one of its base runs, if another episode's run may stand in for that.
     pub fn fork_point(&self, trunk: u16) -> Option<SharedPoint> {
         let at_ns = self.fork_at_ns?;
         Some(SharedPoint::at(at_ns, Past::of(self)?.key(at_ns, trunk)))
     }
 
-    /// That, or else the trunk's stages.
+    /// That, or else the base run's stages.
     pub fn kept_points(&self, trunk: u16) -> Vec<SharedPoint> {
         self.fork_point(trunk).map_or_else(|| self.stage_points(trunk), |point| vec![point])
     }
 
-    /// The same for a caller's cluster that is to pause at a time: its `fork_at` if that comes by then, or else that time.
+    /// The same for a client's cluster that is to pause at a time: its `fork_at` if that comes by then, or else that time.
     pub fn point_until(&self, until_ns: u64) -> Option<SharedPoint> {
         let at_ns = self.fork_at_ns.filter(|fork_ns| (1..=until_ns).contains(fork_ns)).unwrap_or(until_ns);
         let fork_at_ns = Some((1..self.limit_ns).contains(&at_ns).then_some(at_ns)?);
@@ -86,10 +86,10 @@ impl Episode {
     }
 }
 
-/// What the first trunk of one of a batch's episodes may share.
+/// What the first base run of one of a batch's episodes may share.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Share {
-    /// The episode's place in the batch.
+    /// The episode's position in the batch.
     pub file: usize,
     /// In time order.
     pub points: Vec<SharedPoint>,
@@ -146,7 +146,7 @@ pub fn plan_sharing(episodes: &[impl Borrow<Episode>], salt: u64) -> Vec<Share> 
 /// the furthest to go, and more CPUs or a later fork tell of more work.
 fn in_order(mut families: Vec<Vec<Share>>, episodes: &[&Episode]) -> Vec<Share> {
     for family in &mut families {
-        // Only a trunk that has no count of takers can be left out of turn.
+        // Only a base run that has no count of takers can be left out of turn.
         let mut forks = HashSet::new();
         let mut leads = |share: &mut Share| {
             share.points.iter().all(|point| point.takers.is_none())
@@ -203,7 +203,7 @@ mod tests {
         Episode { faults, ..Episode::new("e", vec![Member::new("server", ["serve"]), driver]) }
     }
 
-    /// For each episode, the time at which it starts, and the one that has left its trunk there.
+    /// For each episode, the time at which it starts, and the one that has left its base run there.
     fn starts(episodes: &[Episode]) -> Vec<(u64, usize)> {
         let (mut trunks, mut starts) = (HashMap::new(), vec![None; episodes.len()]);
         for Share { file, points } in plan_sharing(episodes, 1) {

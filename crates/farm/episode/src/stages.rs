@@ -50,11 +50,11 @@ impl Episode {
         self.members.iter().position(|member| member.has_stages)
     }
 
-    /// The stages of one of its trunks, in order: just before that member's start, and after each step that is kept.
+    /// The stages of one of its base runs, in order: just before that member's start, and after each step that is kept.
     ///
     /// They come before set-up is complete, and so before all its faults and forks.
     pub fn stage_points(&self, trunk: u16) -> Vec<SharedPoint> {
-        // Other hosts could not follow a trunk that took its own seed on its way to a later fork.
+        // Other hosts could not follow a base run that took its own seed on its way to a later fork.
         let forks_late = !self.branches.is_empty() && self.fork_at_ns != Some(0);
         let is_own = !self.after_setup || forks_late || self.follow.is_some();
         let Some(staged) = self.staged_member().filter(|_| !is_own) else { return Vec::new() };

@@ -1,4 +1,4 @@
-//! Drawing faults by a sweep's rules, for its own branches and for a search.
+//! Generating faults by a sweep's rules, for its own branches and for a search.
 
 use crate::{
     Action, Corrupt, Episode, Fault, InForce, Invalid, Signal, Signalling, SweepAim, Wipe, fault, limits, units,
@@ -9,17 +9,17 @@ use serde::{Deserialize, Serialize};
 const MILLISECOND_NS: u64 = 1_000_000;
 const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
 const MAX_FAULTS_PER_BRANCH: u16 = 100;
-/// How often a fault is drawn anew, if it would disturb one of the episode's own.
+/// How often a fault is generated anew, if it would disturb one of the episode's own.
 const MAX_DRAWS: usize = 1000;
 const DEFAULT_GAP_NS: [u64; 2] = [0, 10 * SECOND_NS];
 
-/// Which faults may be drawn, and when.
+/// Which faults may be generated, and when.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Sweep {
     pub actions: Vec<SweepAction>,
-    /// Whom to draw from, in rising order.
+    /// Whom to choose from, in rising order.
     pub members: Vec<u16>,
     /// Each fault hits all of those that are in one zone.
     #[serde(default)]
@@ -49,22 +49,22 @@ pub struct Sweep {
     /// Patterns of known failures' messages. A search counts those, and neither shrinks them nor fails for them.
     #[serde(default)]
     pub mute: Vec<String>,
-    /// What `signal` and `port` are drawn from.
+    /// What `signal` and `port` are chosen from.
     #[serde(default)]
     pub processes: Vec<String>,
     #[serde(default)]
     pub ports: Vec<u16>,
-    /// What `corrupt` and `cut` are drawn from.
+    /// What `corrupt` and `cut` are chosen from.
     #[serde(default)]
     pub paths: Vec<String>,
-    /// What faults of a disk are drawn for. Without any, that is the whole disk.
+    /// What faults of a disk are chosen for. Without any, that is the whole disk.
     #[serde(default)]
     pub disk_paths: Vec<String>,
     #[serde(default)]
     pub aim: SweepAim,
 }
 
-/// A kind of fault to draw. Those that last are undone later.
+/// A kind of fault to generate. Those that last are undone later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
@@ -111,7 +111,7 @@ pub enum SweepAction {
     Wipe,
     /// Flip bits in the files of one of `paths`.
     Corrupt,
-    /// Cut the end off a file of one of `paths`.
+    /// Truncate a file of one of `paths`.
     Cut,
     /// Slow a member's reads from its disk.
     Read,
@@ -159,7 +159,7 @@ pub enum SweepAction {
     Drain,
 }
 
-/// A fault together with its undoing.
+/// A fault together with its recovery action.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Span {
     pub start: Fault,
@@ -169,7 +169,7 @@ pub struct Span {
     pub also: Vec<u16>,
 }
 
-/// What a kind of fault draws from.
+/// What a kind of fault chooses from.
 pub(crate) struct Draw<'a> {
     pub kind: SweepAction,
     /// The member that it is to hit.
@@ -223,7 +223,7 @@ impl Draw<'_> {
 }
 
 impl SweepAction {
-    /// The kind that draws such an action, and the members that it is known to hit. An undoing has none.
+    /// The kind that generates such an action, and the members that it is known to hit. A recovery action has none.
     pub fn of(action: &Action, latency_ns: u64) -> Option<(Self, Vec<u16>)> {
         let kind = action.drawn_as()?;
         let is_sound = action.condition().is_some() && action.undoing(latency_ns).is_none();
@@ -345,7 +345,7 @@ impl Sweep {
         self.actions = self.actions.iter().copied().filter(is_possible).collect();
     }
 
-    /// Those of its members that are not spared a kind of fault.
+    /// Those of its members that are not exempt from a kind of fault.
     pub fn members_for(&self, kind: SweepAction, episode: &Episode) -> Vec<u16> {
         let is_open = |index: &u16| episode.members.get(usize::from(*index)).is_none_or(|it| !it.is_spared(kind));
         self.members.iter().copied().filter(is_open).collect()
@@ -360,7 +360,7 @@ impl Sweep {
         (self.gap_ns()[1] + self.lasting_ns[1]).saturating_mul(self.faults_per_branch().into())
     }
 
-    /// With no action to draw, branches differ only in their chance.
+    /// With no action to generate, branches differ only in their randomness.
     pub(crate) fn faults_per_branch(&self) -> u16 {
         if self.actions.is_empty() { 0 } else { self.faults.unwrap_or(1) }
     }
@@ -462,7 +462,7 @@ impl Sweep {
         Ok(())
     }
 
-    /// Draws a fault to follow `earlier`, or to come after `from_ns`, unless the episode's own leave no room for one.
+    /// Generates a fault to follow `earlier`, or to come after `from_ns`, unless the episode's own leave no room for one.
     pub fn draw(&self, random: &mut Rand64, earlier: &[Span], from_ns: u64, episode: &Episode) -> Option<Span> {
         let draw = || {
             let member = self.members[below(random, self.members.len())];
@@ -477,7 +477,7 @@ impl Sweep {
             .find(|span| span.spares(episode))
     }
 
-    /// A fault that it has drawn, for all the members that this hits.
+    /// A fault that it has generated, for all the members that this hits.
     pub fn span(&self, start: Fault, end: Option<Fault>, episode: &Episode) -> Span {
         let also =
             start.action.member().into_iter().flat_map(|member| self.hit_with(member, episode).skip(1)).collect();
@@ -498,9 +498,9 @@ impl Sweep {
         waits.chain(one_too_many).max().unwrap_or(0)
     }
 
-    /// Draws an action that hits this member, which must be one of `members`.
+    /// Generates an action that hits this member, which must be one of `members`.
     ///
-    /// If the file or a guest may set the same thing, it is added to that, so that its undoing leaves what it found.
+    /// If the file or a guest may set the same thing, it is added to that, so that its recovery action leaves what it found.
     pub fn action(&self, random: &mut Rand64, member: u16, episode: &Episode) -> Action {
         let kind = self.actions[below(random, self.actions.len())];
         let (members, member) = (self.firsts(kind, episode), self.first_with(member, episode));

@@ -1,4 +1,4 @@
-//! Drawing faults whose targets are chosen when they come due.
+//! Generating faults whose targets are chosen when they come due.
 
 use crate::{
     Action, Aimed, CHOSEN, Deed, Episode, Group, Invalid, OTHERS, Pick, PodAction, Pods, Portion, Quarry, Sweep,
@@ -8,14 +8,14 @@ use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// What a sweep's faults choose from when they come due. With the default, each names its member as it is drawn.
+/// What a sweep's faults choose from when they come due. With the default, each names its member as it is generated.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
 pub struct SweepAim {
     /// Each fault has one of these.
     pub picks: Vec<Pick>,
-    /// Selectors. With any, the sweep draws faults for pods, and none for members.
+    /// Selectors. With any, the sweep generates faults for pods, and none for members.
     pub pods: Vec<String>,
     pub namespace: Option<String>,
 }
@@ -53,7 +53,7 @@ impl Sweep {
         self.aim.picks.iter().filter_map(group).collect()
     }
 
-    /// Draws a fault of this kind, unless it is one that names its member. That member has actions if it is `run`.
+    /// Generates a fault of this kind, unless it is one that names its member. That member has actions if it is `run`.
     pub(crate) fn aimed(
         &self,
         random: &mut Rand64,

@@ -139,7 +139,7 @@ impl Episode {
         }
     }
 
-    /// Version 3 did not mark drawn faults, and made them optional if they might find nothing.
+    /// Version 3 did not mark random faults, and made them optional if they might find nothing.
     fn upgrade_from_version_3(&mut self) {
         // If `--branch` has left only some, their names are all that there is to go by.
         let written = self.sweeps.iter().try_fold(&self.branches[..], |branches, _| before_last_sweep(branches));
@@ -157,7 +157,7 @@ impl Episode {
         }
     }
 
-    /// Version 1 let members crash, ignored faults past the limit, and did not mark the undoings of drawn faults.
+    /// Version 1 let members crash, ignored faults past the limit, and did not mark the recovery actions of random faults.
     fn upgrade_from_version_1(&mut self) {
         self.version = 2;
         for member in &mut self.members {

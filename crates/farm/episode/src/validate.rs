@@ -41,7 +41,7 @@ impl Episode {
         check_name(&self.name, self.most_name_bytes())
     }
 
-    /// An earlier run's faults are its episode's, its branch's and its callers' together, and nothing limits the last.
+    /// An earlier run's faults are its episode's, its branch's and its clients' together, and nothing limits the last.
     pub(crate) fn check_fault_count(&self, count: usize) -> Result<(), Invalid> {
         let fits = count <= MAX_FAULTS || self.is_derived();
         require!(fits, "fault", "{count} faults are too many", "the most is {MAX_FAULTS}");

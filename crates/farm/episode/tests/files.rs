@@ -272,7 +272,7 @@ fn an_episode_of_version_1_keeps_its_meaning() {
         [&Action::Kill { member: 0, lose_unsynced: Some(false) }]
     );
 
-    // The same seed still draws the same faults, with the same undoings.
+    // The same seed still generates the same faults, with the same recovery actions.
     let today = read(&include_str!("version_1.toml").replace("2h", "2s")).unwrap();
     let drawn = |episode: &Episode| format!("{:?}", episode.branches).replace("Some(false)", "None");
     assert_eq!(drawn(&stored), drawn(&today));

@@ -36,7 +36,8 @@ fn overlapping_after(members: u16, overlap: u16, seed: u32, faults: &str) -> Epi
     .unwrap()
 }
 
-/// The most faults in force at once. Only undoings and signals may be optional, and no fault may replace one in force.
+/// The most faults in force at once. Only recovery actions and signals may be optional, and no fault may replace one in
+/// force.
 fn most_in_force(branch: &Branch) -> usize {
     let (mut in_force, mut most) = (Vec::<&Action>::new(), 0);
     for Fault { action, optional, .. } in &branch.faults {

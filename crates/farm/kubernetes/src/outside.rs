@@ -55,7 +55,7 @@ pub fn trust_urls(outside: &Outside, test: &mut Member) {
     }
 }
 
-/// The layout has read the file already, and found it sound.
+/// The layout has read the file already, and found it valid.
 fn as_kind_file(asked: &Kubernetes, layout: &Layout) -> Value {
     let text = asked.config.as_ref().and_then(|path| fs::read_to_string(path).ok());
     let mut file = text.and_then(|text| serde_saphyr::from_str(&text).ok()).unwrap_or_else(default_config);

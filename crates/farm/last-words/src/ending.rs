@@ -71,7 +71,7 @@ struct Said {
     /// A stack trace goes with it.
     is_thrown: bool,
     place: Option<String>,
-    /// The place is its own.
+    /// The location is its own.
     is_placed: bool,
 }
 
@@ -143,7 +143,7 @@ impl Said {
 
     /// Takes in the next line, which may be one of its frames.
     fn trace(&mut self, place: Option<String>) {
-        // A cause's own frames may all be a library's, or left out. Then the place of what it caused stands.
+        // A cause's own frames may all be a library's, or left out. Then the location of what it caused stands.
         if place.is_some() && !std::mem::replace(&mut self.is_placed, true) {
             self.place = place;
         }

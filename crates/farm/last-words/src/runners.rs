@@ -35,9 +35,9 @@ pub struct Runners {
 enum Report {
     /// With an exception or a panic.
     Trace(Box<Ending>),
-    /// The last exception, whose lines begin with `E`, and the last place. Before it come those that led to it.
+    /// The last exception, whose lines begin with `E`, and the last location. Before it come those that led to it.
     Pytest(PythonFrames, Chain),
-    /// The line after the first that ends with `Failure`, which has the place.
+    /// The line after the first that ends with `Failure`, which has the location.
     GoogleTest,
     /// The first line that begins so, once it is trimmed.
     LineAfter(&'static str),
@@ -358,7 +358,7 @@ impl Runners {
         self.open(test, Report::LineAfter(""))
     }
 
-    /// Its closing list gives each test's place before its name.
+    /// Its closing list gives each test's location before its name.
     fn node(&mut self, line: &str) -> Option<String> {
         let title = line.strip_prefix("✖ ").filter(|_| self.previous.starts_with("test at "))?;
         // A `todo` test has its reason after its time, and may fail.

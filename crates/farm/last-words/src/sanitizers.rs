@@ -5,7 +5,7 @@ use super::{Complaint, traces};
 #[derive(Clone, Default)]
 pub struct Sanitizers {
     pub first: Option<Complaint>,
-    /// While a race's report has yet to name a place, its last line.
+    /// While a race's report has yet to name a location, its last line.
     call: Option<String>,
 }
 

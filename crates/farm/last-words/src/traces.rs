@@ -1,4 +1,4 @@
-//! The lines of stack traces, and the places that they name.
+//! The lines of stack traces, and the locations that they name.
 
 /// Packages that raise for their callers' mistakes, as the JVM names them.
 const JAVA_LIBRARIES: [&str; 9] =
@@ -45,7 +45,7 @@ pub fn place_of_python_frame(line: &str) -> Option<String> {
 pub struct PythonFrames(Option<(u8, String)>);
 
 impl PythonFrames {
-    /// Takes in a line that names a frame, and gives the best place so far.
+    /// Takes in a line that names a frame, and gives the best location so far.
     pub fn add(&mut self, line: &str, place: String) -> String {
         let distance = match () {
             () if line.contains("-packages/") => 1,
@@ -70,7 +70,7 @@ impl PythonFrames {
     }
 }
 
-/// Go prints a call, and its place on the next line.
+/// Go prints a call, and its location on the next line.
 pub fn place_of_go_frame(call: &str, line: &str) -> Option<String> {
     let is_own = !GO_LIBRARIES.iter().any(|library| call.starts_with(library));
     place(line.strip_prefix('\t')?).filter(|place| is_own && place.contains(".go:"))

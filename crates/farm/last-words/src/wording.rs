@@ -50,7 +50,7 @@ fn add_phrase(words: &mut Vec<String>, phrase: &str) {
     }
 }
 
-/// Whether the words that a message from this file quotes are only values, as its place tells it from others.
+/// Whether the words that a message from this file quotes are only values, as its location tells it from others.
 ///
 /// In Python one call of a library raises for many causes, and the quoted command, attribute or path says which.
 /// Jest and TAP give an error's own words without its class, and TAP quotes them all.

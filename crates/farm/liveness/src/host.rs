@@ -3,7 +3,7 @@
 use lockstep_api::link::SILENCE;
 use std::{collections::BTreeMap, time::Duration};
 
-/// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
+/// A host that is unreachable for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
 pub const LEASE: Duration = Duration::from_secs(10);
 /// A host that was lost is waited for this long, by an episode that no other can run.
 pub const AWAITED: Duration = Duration::from_secs(600);
@@ -86,7 +86,7 @@ impl HostLiveness {
         self.has_outlasted(LEASE)
     }
 
-    /// Whether a caller's cluster that has this patience fails.
+    /// Whether a client's cluster that has this patience fails.
     pub fn has_outlasted(&self, patience: Duration) -> bool {
         self.is_dead() || self.silence >= patience.max(LEASE)
     }
@@ -109,7 +109,7 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(600);
     const REFUSED: Event = Knocked { is_refused: true };
 
-    /// For how many more seconds after these events the host is not lost, and a caller's cluster waits.
+    /// For how many more seconds after these events the host is not lost, and a client's cluster waits.
     fn seconds_left(events: &[Event]) -> [u64; 2] {
         [LEASE, PATIENCE].map(|patience| {
             let (mut host, mut seconds) = (HostLiveness::linked(), 0);

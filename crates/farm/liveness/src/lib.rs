@@ -4,7 +4,7 @@
 //!
 //! | question | answered by |
 //! |---|---|
-//! | Is a host heard, lost or dead, and does a caller's cluster still wait for it? | [`HostLiveness`] |
+//! | Is a host heard, lost or dead, and does a client's cluster still wait for it? | [`HostLiveness`] |
 //! | Do owners' leases run? | [`OwnersClock`] |
 //! | Should a controller replace a leader that still reaches the store? | [`Rival`], from [`Petitioners`] |
 //!

@@ -90,7 +90,7 @@ mod tests {
                 Step::TakeOver => break,
             }
         }
-        // Any other is probed once its hosts have been silent.
+        // Any other is probed once its hosts have been unreachable.
         assert_eq!(now, SILENCE + Duration::from_secs(1));
     }
 }

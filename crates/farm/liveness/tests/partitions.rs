@@ -1,7 +1,7 @@
-//! Every network partition of two controllers, four hosts and a caller, in virtual time.
+//! Every network partition of two controllers, four hosts and a client, in virtual time.
 //!
 //! Each link between a controller and another node is cut or not, so partitions with no clean sides are here too. The store
-//! stays within reach, since a leader that loses it is replaced whatever else happens. Agents and the caller are played.
+//! stays within reach, since a leader that loses it is replaced whatever else happens. Agents and the client are played.
 
 use lockstep_api::link::SILENCE;
 use lockstep_liveness::{Event, HostLiveness, LEASE, OwnersClock, Petitioners, Rival, Step};
@@ -42,7 +42,7 @@ struct Partition {
 #[derive(Clone, Copy, PartialEq)]
 enum Rules {
     Present,
-    /// As in 0ff946fc, a host that is heard shows that the leader's network works, so a silent one has died.
+    /// As in 0ff946fc, a host that is heard shows that the leader's network works, so an unreachable one has died.
     AnyHostVouches,
     /// As in 0ff946fc, a leader gives way if it hears nobody, or misses most of those that it has heard in its term.
     MissesMostOfItsOwn,
@@ -80,7 +80,7 @@ struct Farm {
     rival: Rival,
     probe_ends_at: Option<Duration>,
     takeovers: usize,
-    /// Each host has a caller's cluster and a batch's episode, and the caller owns one more cluster.
+    /// Each host has a client's cluster and a batch's episode, and the client owns one more cluster.
     failed_at: [Option<Duration>; HOSTS],
     requeued_at: [Option<Duration>; HOSTS],
     removed_at: Option<Duration>,

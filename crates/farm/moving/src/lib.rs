@@ -1,13 +1,13 @@
 //! Where a cluster is, through moves, changes of leader and restores. It does no I/O, and reads no clock.
 //!
 //! A move is a two-phase commit, whose decision is the cluster's record in the store. A restore may set that record back,
-//! so that it has forgotten a move. Three rules keep an old copy from running, and any part from waiting for ever:
+//! so that it has forgotten a move. Three rules keep an old copy from running, and any shard from waiting for ever:
 //!
 //! 1. A record that names a try's placement shows that the move has happened, in any epoch.
 //! 2. Only the epoch that began a try may say that it has not.
-//! 3. A part that gets neither answer is dropped, and one that the record does not describe counts as missing.
+//! 3. A shard that gets neither answer is dropped, and one that the record does not describe counts as missing.
 //!
-//! An agent has a [`Standing`] for each part, and the leader a [`Register`] for each cluster. `tests/model.rs` runs them
+//! An agent has a [`Standing`] for each shard, and the leader a [`Register`] for each cluster. `tests/model.rs` runs them
 //! through every order of events.
 
 #![forbid(unsafe_code)]

@@ -13,19 +13,19 @@ pub struct Register {
 #[derive(Clone, Copy, Debug)]
 pub enum Change {
     Begin(Try),
-    /// Every part is fenced for the open try, on its old host and on its new one.
+    /// Every shard is fenced for the open try, on its old host and on its new one.
     Commit,
     GiveUp,
 }
 
-/// What an agent's part shows, as that agent joins.
+/// What an agent's shard shows, as that agent joins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finding {
-    /// It is the part that the record has on that host.
+    /// It is the shard that the record has on that host.
     Recorded,
-    /// It is not, and so counts for nothing. If the record names that host, its part is missing.
+    /// It is not, and so counts for nothing. If the record names that host, its shard is missing.
     Other,
-    /// It has run on from a move that the record has forgotten, so none of the record's parts can run again.
+    /// It has run on from a move that the record has forgotten, so none of the record's shards can run again.
     Later,
 }
 
@@ -46,17 +46,17 @@ impl Register {
         }
     }
 
-    /// For a part that is fenced for the try at this placement. There is no answer while that is open.
+    /// For a shard that is fenced for the try at this placement. There is no answer while that is open.
     pub fn answer(&self, epoch: u64, to: Placement) -> Option<Recorded> {
         self.open.is_none_or(|open| open.to != to).then_some(Recorded { epoch, placement: Some(self.placement) })
     }
 
-    /// `is_named` says whether the record has a part on that agent's host.
+    /// `is_named` says whether the record has a shard on that agent's host.
     pub fn judge(&self, epoch: u64, standing: Standing, is_named: bool) -> Finding {
         let fits = standing.placement_under(Recorded { epoch, placement: Some(self.placement) }).is_some();
         match standing {
             _ if fits && is_named => Finding::Recorded,
-            // A move fences every part, so one that is free under another placement is not from an earlier one.
+            // A move fences every shard, so one that is free under another placement is not from an earlier one.
             Standing::Free(own) if !fits && !own.is_first() => Finding::Later,
             _ => Finding::Other,
         }

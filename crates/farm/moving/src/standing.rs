@@ -3,10 +3,10 @@
 use crate::{Placement, Recorded, Try};
 use serde::{Deserialize, Serialize};
 
-/// What moves have made of one part.
+/// What moves have made of one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Standing {
-    /// It may run, as a part of this placement.
+    /// It may run, as a shard of this placement.
     Free(Placement),
     /// It stands still until it hears what the store says.
     Fenced {
@@ -28,7 +28,7 @@ pub enum Event {
     Heard(Try, Recorded),
 }
 
-/// What the agent must do with a fenced part.
+/// What the agent must do with a fenced shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     /// Let it go on among its old peers.
@@ -63,7 +63,7 @@ impl Standing {
         None
     }
 
-    /// The recorded placement, if this part is known to be of it.
+    /// The recorded placement, if this shard is known to be of it.
     pub(crate) fn placement_under(self, recorded: Recorded) -> Option<Placement> {
         recorded.placement.filter(|&placement| match self {
             Self::Free(own) => own == placement,

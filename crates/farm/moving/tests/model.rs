@@ -13,7 +13,7 @@ const ROLLBACK: &str = "no stale copy runs";
 const HANG: &str = "the cluster comes to run or to fail, and then no other part is left";
 const NEEDLESS_FAILURE: &str = "it fails only after a restore, with a move that was open at the backup or began later";
 
-/// The index of the part that each host has.
+/// The index of the shard that each host has.
 type Layout = [Option<u8>; HOSTS];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -164,7 +164,7 @@ impl Farm {
         Some(())
     }
 
-    /// A part either stays, or goes to a host that has none.
+    /// A shard either stays, or goes to a host that has none.
     fn begin(&self, world: &mut World, layout: Layout) -> Option<()> {
         let record =
             world.record.filter(|it| it.layout != layout && world.open.is_none() && world.tries < self.tries)?;
@@ -181,7 +181,7 @@ impl Farm {
         Some(())
     }
 
-    /// The open try, once all of the old parts are fenced for it.
+    /// The open try, once all of the old shards are fenced for it.
     fn fenced(world: &World) -> Option<Move> {
         let awaits = |host: usize| world.parts[host].and_then(|part| part.awaits());
         world.open.filter(|open| world.named().all(|host| awaits(host) == Some(open.attempt)))

@@ -43,7 +43,7 @@ pub fn intact_upload(path: &Path, digest: &str) -> Result<PathBuf> {
     })
 }
 
-/// The episode as it ran, with no branches and with callers' faults among its own.
+/// The episode as it ran, with no branches and with clients' faults among its own.
 pub fn read_episode(folder: &Path) -> Result<Episode> {
     let path = folder.join(EPISODE_FILE);
     let bad = |why: &dyn std::fmt::Display| ErrorKind::BadInput.because(format!("{}: {why}", path.display()));

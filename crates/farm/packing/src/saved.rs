@@ -1,4 +1,4 @@
-//! The file that `lockstep save` writes: a tar archive of a folder of results, with a snapshot of each part.
+//! The file that `lockstep save` writes: a tar archive of a folder of results, with a snapshot of each shard.
 //!
 //! Only the snapshots are tied to a build, so every later one reads the rest.
 
@@ -17,7 +17,7 @@ use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
 
 /// The first entry, which holds a [`Manifest`].
 pub const MANIFEST: &str = "lockstep-saved.json";
-/// Each part's is named by its number.
+/// Each shard's is named by its number.
 pub const SNAPSHOTS_FOLDER: &str = "snapshots";
 const VERSION: u32 = 1;
 

@@ -2,21 +2,22 @@
 
 use crate::Size;
 
-/// What a cluster, or a part of one, is expected to use.
+/// What a cluster, or a shard of one, is expected to use.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Demand {
     pub cores: f64,
-    /// With more than one, each part counts as using so many cores while it uses any.
+    /// With more than one, each shard counts as using so many cores while it uses any.
     pub claimed_cores: usize,
     pub memory_bytes: u64,
     pub processes: u64,
     pub members: usize,
-    /// For a trunk, the memory of one branch. A machine keeps that free once, for all its trunks, so they cannot fill it.
+    /// For a base run, the memory of one branch. A machine keeps that free once, for all its base runs, so they cannot
+    /// fill it.
     pub branch_bytes: u64,
 }
 
 impl Demand {
-    /// Each part needs as much of a core as the whole. They take turns, and one that finds its core taken makes all wait.
+    /// Each shard needs as much of a core as the whole. They take turns, and one that finds its core taken makes all wait.
     pub fn share(self, parts: usize) -> Self {
         Self {
             cores: self.with_claims(self.cores.min(1.0)),
@@ -28,12 +29,12 @@ impl Demand {
         }
     }
 
-    /// What a part counts for that is busy for this share of the time.
+    /// What a shard counts for that is busy for this share of the time.
     pub fn with_claims(self, cores: f64) -> f64 {
         if self.claimed_cores > 1 && cores > 0.0 { self.claimed_cores as f64 } else { cores }
     }
 
-    /// What one of so many parts needs of a core, if it has been busy for this share of the time.
+    /// What one of so many shards needs of a core, if it has been busy for this share of the time.
     pub fn cores_of_part(busy_cores: f64, parts: usize) -> f64 {
         Self { cores: busy_cores * parts as f64, ..Self::default() }.share(parts).cores
     }

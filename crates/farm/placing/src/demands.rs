@@ -51,7 +51,7 @@ impl Kind {
 
 #[derive(Clone, Copy, Default)]
 struct Known {
-    /// Its `branch_bytes` is the largest copy, which is without the files that it shares with its trunk.
+    /// Its `branch_bytes` is the largest copy, which is without the files that it shares with its base run.
     used: Option<Demand>,
     /// One has run to its verdict, so the others are not likely to grow past what is known.
     has_ended: bool,
@@ -83,7 +83,7 @@ pub struct Size {
 }
 
 impl Size {
-    /// A host's place in the draw, if hosts are to be drawn by lot.
+    /// A host's position in the draw, if hosts are to be drawn by lot.
     pub fn lot(&self, host: impl Hash) -> Option<u64> {
         (self.shuffle != 0).then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one((self.shuffle, host)))
     }
@@ -144,7 +144,7 @@ impl Demands {
         Demand { memory_bytes, branch_bytes: if is_trunk { branch_bytes } else { 0 }, ..seen }
     }
 
-    /// What a copy of a trunk is to find. It is also at least as large as that trunk.
+    /// What a copy of a base run is to find. It is also at least as large as that base run.
     pub fn of_copy(&self, kind: Kind) -> Demand {
         let seen = self.seen(kind);
         Demand { memory_bytes: seen.branch_bytes, branch_bytes: 0, ..seen }

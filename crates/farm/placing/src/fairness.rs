@@ -1,6 +1,6 @@
-//! Whose turn it is for the next free place. It knows nothing of hosts or episodes.
+//! Whose turn it is for the next free run slot. It knows nothing of hosts or episodes.
 //!
-//! Of the claimants with the highest priority, the one that holds the fewest places goes first, and among those the one
+//! Of the claimants with the highest priority, the one that holds the fewest run slots goes first, and among those the one
 //! that was served least recently. So each is served within one turn of every equal, however many there are.
 
 use crate::count_step;
@@ -10,12 +10,13 @@ use std::{cmp::Reverse, collections::BTreeSet, hash::Hash};
 /// How many of those that pass for one reason are asked again in every round.
 const MOST_STAYING: usize = 8;
 
-/// When a claimant last got a place, or else when it came. If newcomers went first, a stream of them would starve the rest.
+/// When a claimant last got a run slot, or else when it came. If newcomers went first, a stream of them would starve
+/// the rest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Served(u64);
 
 impl Served {
-    /// Counts one more place.
+    /// Counts one more run slot.
     pub fn advance(&mut self) -> Self {
         self.0 += 1;
         *self
@@ -37,12 +38,12 @@ pub struct Claim<T> {
 pub enum Passed {
     /// Room is being kept for it, so it must go on coming before those behind it.
     KeepsRoom,
-    /// The same, but only on the hosts of its trunks. Many may, and they must not displace those.
+    /// The same, but only on the hosts of its base runs. Many may, and they must not displace those.
     KeepsHosts,
     Blocked,
 }
 
-/// All who want places. Those that cannot use one stand aside until they are [set](Turns::set) again.
+/// All who want run slots. Those that cannot use one stand aside until they are [set](Turns::set) again.
 pub struct Turns<T> {
     claims: HashMap<T, Claim<T>>,
     line: BTreeSet<Claim<T>>,
@@ -113,7 +114,7 @@ mod tests {
     use super::*;
     use std::collections::VecDeque;
 
-    /// Who gets each place, if they end in the order in which they began.
+    /// Who gets each run slot, if they end in the order in which they began.
     fn grants(claimants: usize, places: usize) -> Vec<usize> {
         let (mut served, mut last) = (vec![Served::default(); claimants], Served::default());
         let (mut holders, mut all) = (VecDeque::new(), Vec::new());

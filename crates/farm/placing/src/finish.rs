@@ -42,7 +42,7 @@ pub struct Backlog {
     pub work: Vec<Work>,
 }
 
-/// A cluster is named by its place in its host's [`Backlog::work`].
+/// A cluster is named by its position in its host's [`Backlog::work`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Relief {
     pub from: usize,
@@ -122,7 +122,7 @@ fn deal(hosts: &[Backlog], sums: &mut [Sum], queued: &[Queued]) -> Vec<usize> {
         Reverse((sum.end_of(usual).to_bits(), (sum.seconds * sum.slowness / sum.cores).to_bits(), host))
     };
     let most = |host: usize| MOST_FOR_A_CORE * hosts[host].cores;
-    // Those that take turns end together, so no place comes free among them in time.
+    // Those that take turns end together, so no run slot comes free among them in time.
     let is_shut = |sum: Sum, host: usize| hosts[host].work.len() > hosts[host].cores && sum.clusters >= most(host);
     let open = |sum: Sum, host: usize| (!is_shut(sum, host)).then(|| rank(sum, host));
     let mut best = BinaryHeap::from_iter(sums.iter().enumerate().filter_map(|(host, sum)| open(*sum, host)));

@@ -1,4 +1,4 @@
-//! Whose turn it is for a place, and on which hosts. It reads no clock and does no I/O.
+//! Whose turn it is for a run slot, and on which hosts. It reads no clock and does no I/O.
 //!
 //! [`Shares`] and [`Room`] last from one round of placing to the next, and are told only what has changed. So a round
 //! costs about as much on a thousand hosts as on ten. [`Demands`] learns how much room each kind of episode takes.

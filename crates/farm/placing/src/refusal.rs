@@ -4,7 +4,7 @@
 pub enum Refusal {
     /// Room will come as the queue's own clusters end. Only this keeps room from other batches.
     Full,
-    /// It would not fit even then, beside the clusters that callers hold.
+    /// It would not fit even then, beside the clusters that clients hold.
     Lacks(Resource),
     /// Other programs hold most of the memory of the hosts that are open to it, and it has run short of the rest.
     Starved,

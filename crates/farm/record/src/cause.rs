@@ -4,7 +4,7 @@ use crate::{Outcome, Record};
 use serde::{Deserialize, Serialize};
 use std::io;
 
-/// Where a cluster's parts have the same outcome and different causes, the one that is listed later counts.
+/// Where a cluster's shards have the same outcome and different causes, the one that is listed later counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "kebab-case")]
@@ -17,7 +17,7 @@ pub enum Cause {
     Unchecked,
     /// It reached its limit of real time.
     RealLimit,
-    /// A caller or a search cut it off.
+    /// A client or a search cut it off.
     Cancelled,
 
     /// It reached its limit of cluster time.
@@ -30,9 +30,9 @@ pub enum Cause {
     /// An assertion was broken, or a history had an anomaly.
     Assertion,
 
-    /// The farm told this part to stop, for a cause that lies elsewhere.
+    /// The farm told this shard to stop, for a cause that lies elsewhere.
     Aborted,
-    /// The stream to another part broke. A part that fails breaks its own.
+    /// The stream to another shard broke. A shard that fails breaks its own.
     LostPeer,
     /// The fork that made it was not completed.
     Uncommitted,
@@ -61,7 +61,7 @@ pub enum Cause {
     /// It followed a recording, and did something else.
     Differed,
 
-    /// A fault that was drawn for it found nothing to act on, or was not yet due at its end.
+    /// A fault that was generated for it found nothing to act on, or was not yet due at its end.
     Untried,
 }
 
@@ -101,7 +101,7 @@ impl Cause {
 }
 
 impl Record {
-    /// The record of a part that ended with nothing else to show.
+    /// The record of a shard that ended with nothing else to show.
     pub fn failed(cause: Cause, reason: impl ToString) -> Self {
         let mut record = Self::default();
         record.end(cause, reason);
@@ -114,7 +114,7 @@ impl Record {
         self.pending = None;
     }
 
-    /// Gives a part that had to be stopped by force the ending that was asked for.
+    /// Gives a shard that had to be stopped by force the ending that was asked for.
     pub fn force(&mut self, cause: Cause, reason: String) {
         self.end(cause, reason);
         let why = "it was stopped by force, since a host or a guest's kernel did not answer";

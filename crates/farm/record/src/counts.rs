@@ -32,14 +32,14 @@ impl WarpCounts {
         own
     }
 
-    /// Joins those of another part.
+    /// Joins those of another shard.
     pub(crate) fn merge(&mut self, other: &Self) {
         self.combine(other, u64::max, u64::saturating_add);
         self.pauses.merge(&other.pauses);
         self.cross_host_pauses.merge(&other.cross_host_pauses);
     }
 
-    /// Each part has the `whole` of some figures, and a `share` of the others.
+    /// Each shard has the `whole` of some figures, and a `share` of the others.
     fn combine(&mut self, other: &Self, whole: fn(u64, u64) -> u64, share: fn(u64, u64) -> u64) {
         self.clock_ns = whole(self.clock_ns, other.clock_ns);
         self.warps = whole(self.warps, other.warps);

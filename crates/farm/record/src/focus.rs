@@ -1,4 +1,4 @@
-//! Signs leave out most lines that repeat. A retry needs them all near the moments that it aims at.
+//! Feedback signals leave out most lines that repeat. A retry needs them all near the moments that it aims at.
 
 use crate::signs::Sign;
 use itertools::Itertools;

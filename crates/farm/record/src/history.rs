@@ -130,7 +130,7 @@ impl ShownOperation {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// The history was sound without this one.
+    /// The history was valid without this one.
     Impossible,
     /// It last showed or set the key's value before that one, or it wrote the value that that one names.
     Conflicting,

@@ -1,6 +1,6 @@
 //! What a cluster leaves behind.
 //!
-//! Each host's part of a cluster ends with a [`Record`], and [`Record::merge`] joins them. It also fills a folder:
+//! Each host's shard of a cluster ends with a [`Record`], and [`Record::merge`] joins them. It also fills a folder:
 //!
 //! | file | contents |
 //! |---|---|
@@ -10,10 +10,10 @@
 //! | `<member>.histories` | the lines of its [`history`], if it recorded any |
 //! | `results/<member>/<path>` | the files that it names as results |
 //! | `evidence/` | what members' `on_failure` commands printed and left |
-//! | `capture-<part>.pcap` | the packets that the part's members sent, if captured, with each sender's index added to the original length |
+//! | `capture-<part>.pcap` | the packets that the shard's members sent, if captured, with each sender's index added to the original length |
 //! | `<member>.<pid>.core` | a process that crashed in a replay |
 //! | `recording/<part>` | its share of the [`recording`] |
-//! | `episode.json` | the episode as it ran, from part 0 |
+//! | `episode.json` | the episode as it ran, from shard 0 |
 
 mod assertion;
 pub mod cases;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// What a part lists at most of the paths that it lacked, with a little more for each.
+/// What a shard lists at most of the paths that it lacked, with a little more for each.
 const MOST_BYTES: usize = 1 << 20;
 const PATH_BYTES: usize = 32;
 
@@ -12,9 +12,10 @@ const PATH_BYTES: usize = 32;
 pub struct Lookups {
     /// Its host did not have them.
     pub absent: Vec<String>,
-    /// Its host has them now. It got them too late, or hid them since the run or its trunk began on a host that had not.
+    /// Its host has them now. It got them too late, or hid them since the run or its base run began on a host that had not.
     pub hidden: Vec<String>,
-    /// Its host has these modules, and left them out of a listing to match that of the host where the run or its trunk began.
+    /// Its host has these modules, and left them out of a listing to match that of the host where the run or its base
+    /// run began.
     unlisted: Vec<String>,
     /// The modules that other runs have imported, and that were not in this one's listings. The leader adds them.
     #[serde(skip)]

@@ -263,7 +263,8 @@ fn read_whole<const BYTES: usize>(from: &mut impl Read, start: &mut Vec<u8>) -> 
     Ok(start.first_chunk().copied().inspect(|_| start.clear()))
 }
 
-/// Merges members' lines in cluster time. Each comes with its member's place in `members`. After its end it asks them all again.
+/// Merges members' lines in cluster time. Each comes with its member's position in `members`. After its end it asks
+/// them all again.
 pub fn merge(
     mut members: Vec<impl Iterator<Item = io::Result<Line>>>,
 ) -> impl Iterator<Item = io::Result<(usize, Line)>> {

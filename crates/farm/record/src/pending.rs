@@ -1,10 +1,10 @@
-//! What one part knows of the verdict, when the cluster has stopped before all parts have heard of every exit.
+//! What one shard knows of the verdict, when the cluster has stopped before all shards have heard of every exit.
 
 use crate::{Cause, Outcome, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// How a part ends depends on when the cluster was *done*: the first time at which every verdict member's command stood
+/// How a shard ends depends on when the cluster was *done*: the first time at which every verdict member's command stood
 /// exited with 0. That is `u64::MAX` if it never was.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pending {
@@ -12,7 +12,7 @@ pub struct Pending {
     pub successes: Vec<Vec<Success>>,
     /// The first that holds is how it ends. With none, it passes.
     pub claims: Vec<Claim>,
-    /// What it has seen, of the things that any one part may see for all.
+    /// What it has seen, of the things that any one shard may see for all.
     #[serde(default)]
     pub evidence: BTreeSet<Evidence>,
 }
@@ -39,7 +39,7 @@ pub struct Claim {
     pub cause: Cause,
     pub reason: String,
     pub culprit: Option<u16>,
-    /// It does not hold if any part has this.
+    /// It does not hold if any shard has this.
     #[serde(default)]
     pub unless: Option<Evidence>,
 }
@@ -62,7 +62,7 @@ impl Pending {
     }
 }
 
-/// Gives each part the ending that the exits on all of them call for. If any has not said, each keeps its own.
+/// Gives each shard the ending that the exits on all of them call for. If any has not said, each keeps its own.
 pub(crate) fn settle(parts: &mut [Record]) {
     let all = Vec::from_iter(parts.iter_mut().map(|part| part.pending.take()));
     let Some(all) = all.into_iter().collect::<Option<Vec<_>>>() else { return };

@@ -1,4 +1,4 @@
-//! The figures and findings of a cluster, or of one host's part of it. Times are cluster time unless they say otherwise.
+//! The figures and findings of a cluster, or of one host's shard of it. Times are cluster time unless they say otherwise.
 
 use crate::{
     Assertion, Cause, Histogram, Timeline,
@@ -20,7 +20,7 @@ pub enum Outcome {
     ClusterFailed,
     /// No check failed, but a planned fault or fork never happened, or the run was cut off.
     Incomplete,
-    /// Its checks passed, but a fault that a sweep or a search drew for it never acted. So it has not survived that.
+    /// Its checks passed, but a fault that a sweep or a search generated for it never acted. So it has not survived that.
     Untried,
 }
 
@@ -30,7 +30,7 @@ impl Outcome {
         matches!(self, Self::Pass | Self::Untried)
     }
 
-    /// Where a cluster's parts disagree, the gravest counts.
+    /// Where a cluster's shards disagree, the gravest counts.
     fn gravity(self) -> u8 {
         match self {
             Self::Pass => 0,
@@ -65,15 +65,15 @@ pub struct Record {
     pub quiet_ns: Vec<[u64; 2]>,
     /// The date at cluster time zero, from the Unix epoch.
     pub epoch_ns: u64,
-    /// The one that it booted with, or from the fork on its own, if it grew from another episode's trunk.
+    /// The one that it booted with, or from the fork on its own, if it grew from another episode's base run.
     #[serde(default)]
     pub seed: Option<u64>,
-    /// Where it went from the seed of the boot to those of the episodes whose trunks it grew from, and then to that one.
+    /// Where it went from the seed of the boot to those of the episodes whose base runs it grew from, and then to that one.
     #[serde(default)]
     pub seed_changes: Vec<SeedChange>,
     /// The real time for which the cluster was running.
     pub wall_ns: u64,
-    /// The part of that which its trunk took, if other verdicts grow from that too.
+    /// The part of that which its base run took, if other verdicts grow from that too.
     #[serde(default)]
     pub shared_ns: u64,
     /// Set if it went on from a checkpoint of an attempt that was lost.
@@ -95,13 +95,13 @@ pub struct Record {
     /// all waited while a packet was in flight,
     #[serde(default)]
     pub transit_ns: u64,
-    /// Of one part: transit that some part has counted as computing or as a short gap. Joining the parts puts that right.
+    /// Of one shard: transit that some shard has counted as computing or as a short gap. Joining the shards puts that right.
     #[serde(default)]
     pub late_transit_ns: u64,
     /// all waited for something else within the base latency,
     #[serde(default)]
     pub short_gap_ns: u64,
-    /// or all were idle and time passed at the stock rate.
+    /// or all were idle and time passed at the real rate.
     #[serde(default)]
     pub paced_ns: u64,
     pub declined: Declined,
@@ -158,17 +158,17 @@ pub struct Record {
     /// It did not end when it was asked to, and was stopped by force. It has output, but no results or recording.
     #[serde(default)]
     pub forced: bool,
-    /// Of one part: how its ending depends on the exits on the others. Joining the parts settles that.
+    /// Of one shard: how its ending depends on the exits on the others. Joining the shards settles that.
     #[serde(default)]
     #[cfg_attr(feature = "openapi", schema(ignore, value_type = Option<Object>))]
     pub pending: Option<Pending>,
-    /// Of one part that has ended. The leader takes them out.
+    /// Of one shard that has ended. The leader takes them out.
     #[serde(default)]
     #[cfg_attr(feature = "openapi", schema(ignore, value_type = Object))]
     pub lookups: crate::Lookups,
 }
 
-/// Something that was amiss as a cluster failed. It need not be the cause.
+/// Something that was wrong as a cluster failed. It need not be the cause.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Clue {
@@ -190,7 +190,7 @@ pub struct RealTime {
     pub guests_ns: u64,
     /// Passing the turn on, and waiting for the core.
     pub hand_offs_ns: u64,
-    /// Waiting for other hosts, or for the stock clock.
+    /// Waiting for other hosts, or for real time to pass.
     pub waiting_ns: u64,
 }
 
@@ -263,7 +263,7 @@ pub struct MemberRecord {
     /// The host's CPU time that the processes of each name have used, with the kernel's work for them.
     #[serde(default)]
     pub processes_ns: BTreeMap<String, u64>,
-    /// Set at the end, if the episode asks for signs.
+    /// Set at the end, if the episode asks for feedback signals.
     #[serde(default)]
     pub signs: Option<Signs>,
     /// Set with them, if its programs are instrumented.
@@ -395,7 +395,7 @@ impl Record {
             && self.timeline.is_possible(members)
     }
 
-    /// Joins the records of a cluster's parts, in any order.
+    /// Joins the records of a cluster's shards, in any order.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut parts = Vec::from_iter(parts);
         pending::settle(&mut parts);
@@ -406,7 +406,7 @@ impl Record {
         let late_ns = (late_ns * u128::from(whole.short_gap_ns) / u128::from(lived_ns.max(1))) as u64;
         (whole.transit_ns, whole.short_gap_ns) = (whole.transit_ns + late_ns, whole.short_gap_ns - late_ns);
         whole.members.sort_by_key(|member| member.index);
-        // One part records all faults and forks, in their order. The rest must not depend on the placement either.
+        // One shard records all faults and forks, in their order. The rest must not depend on the placement either.
         let own_member = |event: &Event| event.member.filter(|_| event.kind != EventKind::Fault);
         whole.events.sort_by_key(|event| (event.at_ns, own_member(event)));
         whole
@@ -434,7 +434,7 @@ impl Record {
             (self.outcome, self.cause) = (other.outcome, other.cause);
             (self.reason, self.culprit) = (other.reason, other.culprit);
         }
-        // A part that could not boot knows neither.
+        // A shard that could not boot knows neither.
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
         self.setup_ns = self.setup_ns.or(other.setup_ns);
         self.quiet_ns = std::mem::take(&mut self.quiet_ns).max(other.quiet_ns);
@@ -456,7 +456,7 @@ impl Record {
         self.real_time.merge(other.real_time);
         self.warps = self.warps.max(other.warps);
         self.skipped_ns = self.skipped_ns.max(other.skipped_ns);
-        // Each stretch of time is counted by the part that had the token.
+        // Each stretch of time is counted by the shard that had the token.
         self.busy_ns += other.busy_ns;
         self.transit_ns += other.transit_ns;
         self.late_transit_ns = self.late_transit_ns.saturating_add(other.late_transit_ns);

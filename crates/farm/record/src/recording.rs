@@ -1,6 +1,6 @@
 //! All that a run depended on beside its episode, and enough of what it did to check a replay.
 //!
-//! A recording is a folder with one file for each part of the cluster, named by the part's number. A file is a line of
+//! A recording is a folder with one file for each shard of the cluster, named by the shard's number. A file is a line of
 //! text with the format and the version of Lockstep, a [`Piece`] in postcard's encoding, and a BLAKE3 hash of both.
 
 use crate::{Cause, Outcome, Trail};
@@ -24,7 +24,7 @@ pub fn format_version() -> &'static str {
     FORMAT.trim_start_matches("lockstep-recording-")
 }
 
-/// One part's share of a recording.
+/// One shard's share of a recording.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     /// How many there are in all.
@@ -177,7 +177,7 @@ impl Piece {
     }
 }
 
-/// Writes a piece or the episode. A caller may be reading an earlier one, so that is not written over.
+/// Writes a piece or the episode. A client may be reading an earlier one, so that is not written over.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_file_name(DRAFT_FILE);
     fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, path))
@@ -194,11 +194,11 @@ fn header(version: &str) -> Vec<u8> {
     format!("{FORMAT} {version}\n").into_bytes()
 }
 
-/// The pieces of all the parts.
+/// The pieces of all the shards.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Recording {
     pieces: Vec<Piece>,
-    /// Each member's piece, and its place in that.
+    /// Each member's piece, and its position in that.
     places: Vec<(usize, usize)>,
 }
 

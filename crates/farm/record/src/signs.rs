@@ -1,4 +1,5 @@
-//! What a member's output tells a search: when each shape of line was printed, and its last words.
+//! Feedback signals (*signs* in the code), which are what a member's output tells a search: when each shape of line was
+//! printed, and its last words.
 //!
 //! A line's shape is its words without its numbers and ids, so the lines of one print statement share a shape.
 
@@ -55,7 +56,8 @@ pub struct Sign {
     pub numbers: Vec<u8>,
 }
 
-/// Gives each of a record's members its signs, from the output in a folder. One with no files there printed nothing.
+/// Gives each of a record's members its feedback signals, from the output in a folder. One with no files there printed
+/// nothing.
 pub fn read_all(folder: &Path, record: &mut Record, focus: Focus) -> io::Result<()> {
     let faults = record.events.iter().filter(|event| event.kind == EventKind::Fault);
     let faults_ns: Vec<_> = faults.map(|event| event.at_ns).collect();
@@ -75,7 +77,7 @@ pub fn read_all(folder: &Path, record: &mut Record, focus: Focus) -> io::Result<
     Ok(())
 }
 
-/// Gives each member whose command has failed signs that have its complaints, and no lines.
+/// Gives each member whose command has failed feedback signals that have its complaints, and no lines.
 pub fn read_complaints(folder: &Path, record: &mut Record) -> io::Result<()> {
     for member in record.members.iter_mut().filter(|member| member.exit_code.is_some_and(|code| code != 0)) {
         member.signs = Some(Signs::of_complaints(folder, &member.name)?);

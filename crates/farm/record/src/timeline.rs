@@ -46,7 +46,7 @@ impl Timeline {
         spread(&mut self.busy_ns[member], self.bucket_ns, span_ns, busy_ns);
     }
 
-    /// Joins another part's timeline. Parts have their own members, and see the same warps.
+    /// Joins another shard's timeline. Shards have their own members, and see the same warps.
     pub fn merge(&mut self, mut other: Self) {
         self.widen(other.bucket_ns);
         other.widen(self.bucket_ns);

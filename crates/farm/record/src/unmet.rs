@@ -15,10 +15,10 @@ pub struct UnmetNeed {
 }
 
 impl UnmetNeed {
-    /// Every part awaits this one, and any may meet it.
+    /// Every shard awaits this one, and any may meet it.
     pub const PACKET: &str = "packet";
 
-    /// Those of two parts.
+    /// Those of two shards.
     pub(crate) fn join(mut own: Vec<Self>, others: Vec<Self>) -> Vec<Self> {
         let (shared, others): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| it.need == Self::PACKET);
         own.retain(|it| it.need != Self::PACKET || shared.contains(it));

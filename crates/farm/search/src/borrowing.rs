@@ -1,4 +1,4 @@
-//! Starting from the boots that earlier commands have left: a run's stages, or its trunk at `fork_at`.
+//! Starting from the boots that earlier commands have left: a run's stages, or its base run at `fork_at`.
 
 use crate::{Job, Search, run::Plan};
 use lockstep_api::{ClusterId, Goal};
@@ -22,7 +22,7 @@ impl Borrowed {
 }
 
 impl Search {
-    /// Whether a job that follows no recording may start from a stage or from the trunk at `fork_at`, and so have that
+    /// Whether a job that follows no recording may start from a stage or from the base run at `fork_at`, and so have that
     /// boot's seed and date.
     ///
     /// A retry's may not, since its conclusion rests on runs that have no boot or install in common.
@@ -52,7 +52,7 @@ impl Search {
             self.borrowed.boots.insert(number, None);
         }
         let (Some(ancestor), Some(fork_ns)) = (&mut job.follow, self.borrowed.fork_at_ns) else { return };
-        // A shrink may drop a fault that the trunk has had, and a branch's may come at the very time of the fork.
+        // A shrink may drop a fault that the base run has had, and a branch's may come at the very time of the fork.
         let [own, trunks] =
             [&job.episode, &self.base].map(|it| &it.faults[..it.faults.partition_point(|it| it.at_ns <= fork_ns)]);
         let comes_by = ancestor.until_ns >= fork_ns && own == trunks;

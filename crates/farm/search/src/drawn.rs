@@ -1,4 +1,4 @@
-//! Whether drawn faults acted. One may rightly find its target absent, but its branch has then not survived it.
+//! Whether random faults acted. One may rightly find its target absent, but its branch has then not survived it.
 //! And a kind, process, path or port that never acts was not tested.
 
 use crate::{Reach, run::met};
@@ -6,7 +6,7 @@ use lockstep_api::{DrawnFaults, word};
 use lockstep_episode::{Action, Disk, Episode, Fault, Partition, SweepAction};
 use lockstep_record::{Record, UnmetNeed};
 
-/// Adds a run's drawn faults, by their kind and their process, path or port.
+/// Adds a run's random faults, by their kind and their process, path or port.
 pub fn note<'a>(
     drawn: &mut DrawnFaults,
     reach: &mut Reach,
@@ -44,7 +44,7 @@ fn met_no_packet(fault: &Fault, episode: &Episode, record: &Record) -> bool {
         .any(|it| it.at_ns == fault.at_ns && it.need == UnmetNeed::PACKET && it.fault == line())
 }
 
-/// What the drawn faults of an episode, or of its branch with this index, came to.
+/// What the random faults of an episode, or of its branch with this index, came to.
 pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, Reach) {
     let (mut drawn, mut reach) = <(DrawnFaults, Reach)>::default();
     let own = branch.into_iter().flat_map(|index| &episode.branches[index as usize].faults);

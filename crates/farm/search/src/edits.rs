@@ -106,12 +106,12 @@ fn first_ns(spans: &[Span], nth: usize, is_such: fn(&Action) -> bool) -> u64 {
     after(spans, nth).filter(is_it).map(|later| later.at_ns).min().unwrap_or(u64::MAX)
 }
 
-/// When a fault is over, by its own undoing or by any other.
+/// When a fault is over, by its own recovery action or by any other.
 pub fn until_ns(spans: &[Span], nth: usize, latency_ns: u64) -> u64 {
     ending(spans, nth, latency_ns).map_or(u64::MAX, |ending| ending.at_ns)
 }
 
-/// The fault that ends one: its own undoing, or any other that does so first.
+/// The fault that ends one: its own recovery action, or any other that does so first.
 fn ending(spans: &[Span], nth: usize, latency_ns: u64) -> Option<Fault> {
     let Span { start, end, .. } = &spans[nth];
     let begun = end.as_ref().map_or(spans.len(), |end| spans.partition_point(|span| span.start.at_ns <= end.at_ns));
@@ -120,7 +120,7 @@ fn ending(spans: &[Span], nth: usize, latency_ns: u64) -> Option<Fault> {
     end.clone().into_iter().chain(others).min_by_key(|fault| fault.at_ns)
 }
 
-/// Whether an action puts right what an earlier one did, even one that has no undoing.
+/// Whether an action puts right what an earlier one did, even one that has no recovery action.
 fn ends(later: &Action, earlier: &Action, latency_ns: u64) -> bool {
     match (earlier, later) {
         _ if later.member() != earlier.member() => false,

@@ -34,7 +34,7 @@ struct Progress {
     has_trunk: bool,
     begun: BTreeSet<u32>,
     trunk_runs: bool,
-    /// Its trunk was stopped on its way, and may have been about to hang or fail.
+    /// Its base run was stopped on its way, and may have been about to hang or fail.
     owes_trunk: bool,
 }
 
@@ -95,7 +95,7 @@ impl Ledger {
         self.0.is_empty()
     }
 
-    /// A run must be heard of from now on. For a trunk, one of its branches will do.
+    /// A run must be heard of from now on. For a base run, one of its branches will do.
     pub fn owe(&mut self, job: u32, branch: Option<u32>) {
         let Some(UnderWay { progress, .. }) = self.0.get_mut(&job) else { return };
         progress.owes_trunk = progress.has_trunk && branch.is_none();
@@ -128,7 +128,7 @@ impl Ledger {
         self.exploring(left_out).map(|progress| progress.begun.len()).sum()
     }
 
-    /// Those, and one for each trunk on its way.
+    /// Those, and one for each base run on its way.
     pub fn unheard(&self, left_out: &BTreeSet<u32>) -> usize {
         self.begun(left_out) + self.exploring(left_out).filter(|progress| progress.is_booting()).count()
     }
@@ -143,7 +143,7 @@ impl Ledger {
         self.0.values().filter_map(|job| job.ancestor)
     }
 
-    /// The branches that have begun, but for some jobs'. One more stands for a trunk that is on its way.
+    /// The branches that have begun, but for some jobs'. One more stands for a base run that is on its way.
     pub fn into_orphans(self, left_out: &BTreeSet<u32>) -> Vec<Orphan> {
         let mut orphans = Vec::new();
         for (_, job) in self.0.into_iter().filter(|(number, _)| !left_out.contains(number)) {

@@ -102,7 +102,7 @@ struct Overrun {
     follow: Option<Ancestor>,
     /// The patience that it was given.
     had: Duration,
-    /// Its place in the tally.
+    /// Its position in the tally.
     kind: Option<usize>,
     /// The job that runs it again.
     job: Option<u32>,
@@ -121,7 +121,7 @@ enum Purpose {
         ticket: Ticket,
     },
     Retry(retry::Ticket),
-    /// A retry runs this trunk of the new episode as it is.
+    /// A retry runs this base run of the new episode as it is.
     File {
         trunk: u16,
     },
@@ -238,7 +238,7 @@ impl Search {
         Some((number, job.in_cluster_time()))
     }
 
-    /// Takes in that a run has begun, or that a trunk was lost on its way to a fork.
+    /// Takes in that a run has begun, or that a base run was lost on its way to a fork.
     pub fn begin(&mut self, job: u32, branch: Option<u32>) {
         self.under_way.owe(job, branch);
     }

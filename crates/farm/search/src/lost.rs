@@ -15,7 +15,7 @@ const TRIES: u32 = 20;
 const LEAST_TIME: Duration = Duration::from_secs(600);
 
 pub struct Lost {
-    /// Its place among the findings.
+    /// Its position among the findings.
     finding: usize,
     cluster: ClusterId,
     tries: u32,

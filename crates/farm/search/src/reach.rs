@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const MISSES: u8 = 3;
 const HELP: &str = "check the sweep's `processes`, `ports`, `paths`, `members` and `gap`";
 
-/// What the drawn faults of one branch, or of many, have come to.
+/// What the random faults of one branch, or of many, have come to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Reach {
@@ -71,7 +71,7 @@ impl Reach {
     }
 }
 
-/// By the place of a sweep's episode in its submission, and then by its name.
+/// By the position of a sweep's episode in its submission, and then by its name.
 type BySweep<T> = BTreeMap<u32, BTreeMap<String, T>>;
 
 /// The same for each sweep of a batch.

@@ -24,7 +24,7 @@ pub struct Ancestor {
     pub boot: u32,
     #[serde(default)]
     pub setup_ns: Option<u64>,
-    /// The cluster that booted, if the job has the past that its trunk at `fork_at` has.
+    /// The cluster that booted, if the job has the past that its base run at `fork_at` has.
     #[serde(skip)]
     pub origin: Option<ClusterId>,
 }
@@ -133,7 +133,7 @@ impl Run {
         }
     }
 
-    /// A fault and its undoing count as one.
+    /// A fault and its recovery action count as one.
     pub fn faults_that_happened(&self) -> usize {
         self.faults_by(self.end_ns)
     }
@@ -147,7 +147,7 @@ impl Run {
         self.plan.spans.partition_point(|span| span.start.at_ns <= at_ns)
     }
 
-    /// Adds the episode's own faults to those that were drawn.
+    /// Adds the episode's own faults to those that were generated.
     pub fn with_faults_of(mut self, episode: &Episode) -> Self {
         self.plan.spans.splice(..0, pair(&episode.faults, episode.latency_ns));
         self.plan.spans.sort_by_key(|span| span.start.at_ns);
@@ -184,7 +184,7 @@ impl Run {
     }
 }
 
-/// Joins each fault with its undoing, unless another has replaced it by then.
+/// Joins each fault with its recovery action, unless another has replaced it by then.
 pub fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
     let mut spans = Vec::<Span>::new();
     for fault in faults {
@@ -202,13 +202,13 @@ pub fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
     spans
 }
 
-/// The lines of a member that were noted as signs.
+/// The lines of a member that were noted as feedback signals.
 pub fn lines(record: &Record, member: u16) -> &[Sign] {
     let member = record.members.get(usize::from(member));
     member.and_then(|member| member.signs.as_ref()).map_or(&[], |signs| &signs.lines)
 }
 
-/// Tells whether a run met a fault: it came while the checks were still open, and found something to act on.
+/// Tells whether a run experienced a fault: it came while the checks were still open, and found something to act on.
 pub fn met<'a>(episode: &Episode, record: &'a Record) -> impl Fn(&Fault) -> bool + use<'a> {
     let end_ns = checked_until_ns(episode, record);
     move |fault| fault.at_ns <= end_ns && !did_nothing(fault, record)
@@ -251,7 +251,7 @@ pub fn is_lost(record: &Record) -> bool {
 
 /// Why a run has no verdict, if it has none. It must reach the starts and faults of `base`.
 ///
-/// A run whose checks passed before a fault or a fork that was only drawn for it has a verdict, though it is incomplete.
+/// A run whose checks passed before a fault or a fork that was only generated for it has a verdict, though it is incomplete.
 pub fn lack_of_verdict(base: &Episode, record: &Record) -> Option<NoVerdictKind> {
     let end_ns = checked_until_ns(base, record);
     let is_missed = |fault: &Fault| fault.is_awaited() && fault.at_ns > end_ns;

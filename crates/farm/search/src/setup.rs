@@ -1,7 +1,7 @@
 //! Searching an episode whose times count from set-up, which each boot completes at a time of its own.
 //!
 //! The search thinks in the episode's times throughout. Records are brought into those as they come in. A job that follows a
-//! recording has that run's set-up, so it goes out in cluster time, and can start from kept trunks like any other.
+//! recording has that run's set-up, so it goes out in cluster time, and can start from cached base runs like any other.
 
 use crate::run::Job;
 use lockstep_api::WholePlan;

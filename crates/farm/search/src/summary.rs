@@ -7,9 +7,9 @@ use lockstep_api::{
 };
 use lockstep_episode::units::format_duration;
 
-/// If a sign was new after this share of the branches, more are likely to come.
+/// If a feedback signal was new after this share of the branches, more are likely to come.
 const STILL_RISING: f64 = 0.5;
-/// With fewer branches than this, the signs say nothing yet.
+/// With fewer branches than this, the feedback signals say nothing yet.
 const FEW_BRANCHES: u64 = 100;
 const MODULES_LISTED: usize = 20;
 const TIMES_LISTED: usize = 10;

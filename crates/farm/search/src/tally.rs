@@ -85,7 +85,7 @@ impl Tally {
         unmuted
     }
 
-    /// Counts the drawn faults that a run had after its last fork.
+    /// Counts the random faults that a run had after its last fork.
     pub fn cover(&mut self, episode: &Episode, run: &Run, record: &Record) {
         let fork_ns = run.plan.forks.last().map_or(0, |fork| fork.at_ns);
         let own = run.faults_that_acted(episode, record).filter(|fault| fault.at_ns >= fork_ns);
@@ -107,7 +107,7 @@ impl Tally {
         }
     }
 
-    /// Counts a branch with no verdict. It gives the place of its kind, unless there are too many.
+    /// Counts a branch with no verdict. It gives the position of its kind, unless there are too many.
     pub fn add(&mut self, episode: &Episode, kind: NoVerdictKind, run: &Run, record: &Record) -> Option<usize> {
         *match kind {
             NoVerdictKind::Incomplete => &mut self.outcomes.incomplete,

@@ -1,6 +1,6 @@
 //! Watches the runs that are under way, and cuts off those that take far longer than any that got a verdict.
 //!
-//! A member that spins keeps its cluster to real time. Left alone, such runs would soon fill every place.
+//! A member that spins keeps its cluster to real time. Left alone, such runs would soon fill every run slot.
 
 use lockstep_api::ClusterId;
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 /// A run is slow once it has taken this many times as long as the slowest that got a verdict.
 const SLOW_FACTOR: u32 = 8;
 const LEAST_PATIENCE: Duration = Duration::from_secs(15);
-/// While the search looks, one place in so many is left to slow runs, which may be on their way to a timeout.
+/// While the search looks, one run slot in so many is left to slow runs, which may be on their way to a timeout.
 const SLOW_SHARE: usize = 4;
 /// They get this many times as long.
 const SPARED_FACTOR: u32 = 10;

@@ -152,7 +152,7 @@ impl Follower {
         put_snapshot(&*self.bucket, state.in_epoch(epoch).led_by_earlier_at(date_us)).await.map(drop)
     }
 
-    /// The leader, unless that has been silent for a lease or is known to have stopped.
+    /// The leader, unless that has been unreachable for a lease or is known to have stopped.
     pub fn rival_of(&self, candidate: &Candidate) -> Option<&Candidate> {
         let (state, (_, since)) = (self.state.as_ref()?, self.silence?);
         let (leader, is_stopped) =

@@ -24,7 +24,7 @@ type Objects = BTreeMap<String, Bytes>;
 struct Store {
     objects: Arc<Mutex<Objects>>,
     random: Arc<Mutex<StdRng>>,
-    /// The chance of each fault in each request.
+    /// The probability of each fault in each request.
     faults: Arc<Mutex<f64>>,
 }
 
@@ -127,7 +127,7 @@ async fn put(appender: &Appender, name: &str) -> Result<()> {
     appender.durable().await
 }
 
-/// What callers have been told.
+/// What clients have been told.
 #[derive(Default)]
 struct Told {
     /// Each commit has the next place in one line, and its term as its value.
@@ -389,7 +389,7 @@ async fn writes_share_an_entry_in_order_and_a_lone_idle_leader_writes_nothing() 
     assert_eq!((leader.state().entry, store.objects.lock().len()), (2, 3));
 }
 
-/// The writer's thread may lose its core to the first that it wakes, for as long as that one's caller takes to ask again.
+/// The writer's thread may lose its core to the first that it wakes, for as long as that one's client takes to ask again.
 #[tokio::test(start_paused = true)]
 async fn a_commit_has_landed_for_all_as_soon_as_one_hears_of_it() {
     struct Asker(Mutex<Vec<BoxFuture<'static, Result<()>>>>);

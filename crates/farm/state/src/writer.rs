@@ -62,7 +62,7 @@ pub(crate) struct Log {
     /// When the last listing that showed no rival was asked for.
     checked: Mutex<Renewal>,
     renews: bool,
-    /// A restore does not, and so may write to a log that has gone back.
+    /// A restore does not, and so may write to a log that has been rolled back.
     serves: bool,
     /// What reading the entries since the last snapshot would cost.
     backlog_bytes: AtomicUsize,
@@ -184,7 +184,7 @@ impl Log {
                 return Err(deposed());
             }
             self.check(&[before + 1]).await?;
-            // Meanwhile the store may have gone back, and another history have got just as far.
+            // Meanwhile the store may have been rolled back, and another history have got just as far.
             if before > epoch && !last.is_some_and(Renewal::is_fresh) {
                 let found = persist(|| read::<Entry>(bucket, entry_name(self.farm, before))).await?;
                 found.filter(|found| found.nonce == entry.after).ok_or_else(deposed)?;

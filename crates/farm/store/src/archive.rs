@@ -27,7 +27,7 @@ static LISTINGS: Semaphore = Semaphore::const_new(16);
 
 pub struct Archive {
     pub files: BTreeMap<String, StoredFile>,
-    /// The members whose part handed in nothing.
+    /// The members whose shard handed in nothing.
     pub lost: Vec<String>,
 }
 

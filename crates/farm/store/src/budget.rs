@@ -11,9 +11,9 @@ pub const UNKNOWN_BYTES: usize = BUDGET_BYTES / 3;
 
 /// Episodes that are on their way to hosts.
 pub static LAUNCHES: Budget = Budget::new();
-/// Records of ended parts, until they are stored.
+/// Records of ended shards, until they are stored.
 pub static ENDINGS: Budget = Budget::new();
-/// What is being decoded for callers.
+/// What is being decoded for clients.
 pub static READINGS: Budget = Budget::new();
 
 pub struct Budget(LazyLock<Arc<Semaphore>>);

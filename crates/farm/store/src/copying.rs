@@ -58,7 +58,7 @@ fn watched(path: &Path, body: ByteStream, reading: &Arc<Mutex<Reading>>) -> Byte
 }
 
 impl Objects {
-    /// The names of all but the mark, which each leader makes, and trunks' snapshots, which are a cache. With them comes
+    /// The names of all but the mark, which each leader makes, and base runs' snapshots, which are a cache. With them comes
     /// a line for each folder that cannot be listed.
     pub async fn names(&self) -> Result<(Vec<String>, Vec<String>)> {
         let (mut objects, mut names, mut unlisted) = (self.walk(OBJECTS), Vec::new(), Vec::new());
@@ -78,7 +78,7 @@ impl Objects {
         Ok(Self { hidden: Arc::new(hidden.collect()), ..self.clone() })
     }
 
-    /// Reads an object to its end unless it is not there, and copies it if there is a place for that.
+    /// Reads an object to its end unless it is not there, and copies it if there is a location for that.
     /// It may be altered on its way, so what no seal or name bears out must be read twice alike.
     pub async fn pass_through(&self, name: &str, to: Option<&Self>) -> Result<Option<Passed>> {
         self.pass_through_with(name, to, || ()).await

@@ -31,7 +31,7 @@ struct Head {
 pub struct Files {
     /// The output, compressed, if it came with the record.
     pub inline: Option<Bytes>,
-    /// The names of the objects that count, if a part that was given up might yet add one.
+    /// The names of the objects that count, if a shard that was given up might yet add one.
     pub handed_in: Option<Vec<String>>,
 }
 

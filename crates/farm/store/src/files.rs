@@ -22,9 +22,9 @@ pub const FILES: &str = "v1/files";
 const SPARE: &str = "spare";
 const BATCHES: &str = "v1/batches";
 const LOOKS_AT_ONCE: usize = 16;
-/// A larger file is checked only as it is fetched, since a caller that asks for it would wait too long.
+/// A larger file is checked only as it is fetched, since a client that asks for it would wait too long.
 const MOST_BYTES_CHECKED: u64 = 16 << 20;
-/// A damaged file may be mended in place, or its disk recover.
+/// A damaged file may be fixed in place, or its disk recover.
 const RECHECK_GAP: Duration = Duration::from_secs(60);
 
 /// What came of reading a file to its end.
@@ -128,7 +128,7 @@ impl Objects {
         stream::iter(digests).map(look).buffer_unordered(LOOKS_AT_ONCE).try_filter_map(future::ok).try_next().await
     }
 
-    /// Whoever fetches it checks it too. One that is damaged counts as missing from then on, so that callers send it again.
+    /// Whoever fetches it checks it too. One that is damaged counts as missing from then on, so that clients send it again.
     pub async fn file(&self, digest: &str) -> Result<ByteStream> {
         let (path, objects, digest) = (file(digest), self.clone(), digest.to_owned());
         let object = self.note_refusal(&digest, self.get(&path).await).await?;

@@ -5,9 +5,9 @@
 //! | `files/<digest>` | an upload, a submission or an episode |
 //! | `batches/<batch>/<digest>` | a chunk of a batch's verdicts, or its search's state |
 //! | `batches/<batch>/spare-<term>.sealed` | that state once more |
-//! | `results/<cluster>/{output,warps}-<part>.sealed` | what a part handed in |
+//! | `results/<cluster>/{output,warps}-<part>.sealed` | what a shard handed in |
 //! | `results/<cluster>/ending-<term>.sealed` | how the cluster ended, as the leader of that term saw it, and a small output |
-//! | `snapshots/<name>.sealed` | a saved part |
+//! | `snapshots/<name>.sealed` | a saved shard |
 //! | `mark` | which farm the objects belong to |
 //!
 //! Beside `v1/`, `state/` has the farm's log. In a folder, `reserve/` holds room for that. In S3 there may be [twins].
@@ -99,7 +99,7 @@ pub struct Objects {
     /// Objects that were lately found damaged, and when.
     damaged: Arc<Mutex<HashMap<Path, (Error, Instant)>>>,
     checked_files: Arc<Mutex<HashMap<String, files::Check>>>,
-    /// The terms whose endings the store names, for callers' clusters, and for those of batches that have several.
+    /// The terms whose endings the store names, for clients' clusters, and for those of batches that have several.
     named_endings: Arc<Mutex<HashMap<ClusterId, u64>>>,
     /// What the probe of conditional writes has found.
     flaw: Arc<OnceCell<Option<Error>>>,

@@ -1,4 +1,4 @@
-//! The endings whose verdicts callers have just been given. They ask for the record and the output next, which came in the
+//! The endings whose verdicts clients have just been given. They ask for the record and the output next, which came in the
 //! same read of S3.
 
 use crate::results::Belonging;
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Verdicts run some thousands ahead of a caller's downloads, in the connection's buffers.
+/// Verdicts run some thousands ahead of a client's downloads, in the connection's buffers.
 const MOST_BYTES: usize = 64 << 20;
 const ENTRY_BYTES: usize = 512;
 const LIFE: Duration = Duration::from_secs(120);

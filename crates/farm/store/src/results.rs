@@ -46,10 +46,10 @@ impl Contents {
     }
 }
 
-/// What a cluster's parts handed in.
+/// What a cluster's shards handed in.
 pub struct Output {
     pub archives: Contents,
-    /// The members whose part handed in nothing. Only a cluster that failed has any.
+    /// The members whose shard handed in nothing. Only a cluster that failed has any.
     pub lost: Vec<String>,
 }
 
@@ -83,7 +83,7 @@ fn sealed(cluster: ClusterId, kind: &str, number: u64) -> Path {
     Path::from(format!("{}/{kind}-{number}.{}", folder_of(cluster), seal::EXTENSION))
 }
 
-/// A cluster's objects of one kind, by part or by term.
+/// A cluster's objects of one kind, by shard or by term.
 fn numbered(objects: &[ObjectMeta], kind: &str) -> BTreeMap<u64, Path> {
     let number = |path: &Path| path.filename()?.strip_prefix(kind)?.get(1..)?.split('.').next()?.parse().ok();
     objects.iter().filter_map(|object| Some((number(&object.location)?, object.location.clone()))).collect()
@@ -105,7 +105,7 @@ impl Objects {
         self.list(&folder_of(cluster)).await
     }
 
-    /// A cluster's status, its inline output, and the objects that its parts handed in before it ended.
+    /// A cluster's status, its inline output, and the objects that its shards handed in before it ended.
     async fn handed_in(&self, cluster: ClusterId) -> Result<(Cluster, Option<bytes::Bytes>, Vec<ObjectMeta>)> {
         let mut objects = self.list_results(cluster).await?;
         let Read { value: status, files, .. } = self.latest(cluster, &objects, STATUS).await?;
@@ -155,7 +155,7 @@ impl Objects {
         Ok(Output { archives, lost })
     }
 
-    /// The parts that have handed in their output, unless that cannot be read. The first may owe the warp log too.
+    /// The shards that have handed in their output, unless that cannot be read. The first may owe the warp log too.
     pub async fn parts_with_output(&self, cluster: ClusterId, keeps_warps: bool) -> Result<Option<HashSet<u64>>> {
         let Some(objects) = self.results_if_readable(cluster).await? else { return Ok(None) };
         let lacks_warps = keeps_warps && numbered(&objects, Upload::Warps.as_str()).is_empty();
@@ -164,7 +164,7 @@ impl Objects {
         ))
     }
 
-    /// The longest warp log that a part handed in. After a failure, a part that had nothing to do may lack the last warps.
+    /// The longest warp log that a shard handed in. After a failure, a shard that had nothing to do may lack the last warps.
     pub async fn warps(&self, cluster: ClusterId) -> Result<Option<Contents>> {
         let mut objects = match self.handed_in(cluster).await {
             // The log is of use without the status.
@@ -360,7 +360,7 @@ impl Objects {
         }
     }
 
-    /// The term of a caller's cluster's verdict, if only failures follow it that got no further. A leader that had seen
+    /// The term of a client's cluster's verdict, if only failures follow it that got no further. A leader that had seen
     /// it would have adopted it. This stands in for the name that earlier releases did not store.
     async fn hidden_ending(&self, objects: &[ObjectMeta]) -> Result<Option<u64>> {
         let (statuses, records) = (endings(objects, STATUS), endings(objects, RECORD));
@@ -391,7 +391,7 @@ impl Objects {
         Ok(self.names_from(RESULTS, dates_s).await?.filter_map(|id| id.parse().ok()).collect())
     }
 
-    /// For a temporary farm, whose only caller has all that it wants of a verdict. A trunk's results stay, since
+    /// For a temporary farm, whose only client has all that it wants of a verdict. A base run's results stay, since
     /// they stand for each branch that it never reached.
     pub async fn forget_verdict(&self, cluster: ClusterId, is_of_branch: bool) -> Result<()> {
         if is_of_branch && self.status(cluster).await?.source.is_none() {

@@ -81,7 +81,7 @@ impl Pieces<'_> {
 }
 
 impl Objects {
-    /// For what a team's callers send. They have a budget of their own, so their pace holds up no agent and no other team.
+    /// For what a team's clients send. They have a budget of their own, so their pace holds up no agent and no other team.
     pub fn for_team(&self, team: &Team) -> Self {
         Self { budget: self.teams_budgets.lock().entry(team.clone()).or_default().clone(), ..self.clone() }
     }
@@ -92,7 +92,7 @@ impl Objects {
         room.await.expect("it is never closed")
     }
 
-    /// The object appears only if the whole body arrives. It cleans up after itself even if its caller has gone.
+    /// The object appears only if the whole body arrives. It cleans up after itself even if its client has gone.
     pub(super) async fn write(&self, path: Path, body: ByteStream, can_be_remade: bool) -> Result<()> {
         let objects = self.clone();
         let write = async move {

@@ -1,4 +1,4 @@
-//! The objects that agents and callers move themselves.
+//! The objects that agents and clients move themselves.
 
 use super::{Objects, date_s, found};
 use hyper::{

@@ -1,11 +1,11 @@
-//! A temporary farm's small results stay in memory, since its one caller reads and deletes each within moments.
+//! A temporary farm's small results stay in memory, since its one client reads and deletes each within moments.
 
 use bytes::Bytes;
 use object_store::{ObjectMeta, path::Path};
 use parking_lot::Mutex;
 use std::{collections::HashMap, time::SystemTime};
 
-/// A caller that falls behind, or a search that keeps its runs, has the rest written.
+/// A client that falls behind, or a search that keeps its runs, has the rest written.
 const MOST_OBJECTS: usize = 512;
 const MOST_BYTES_EACH: usize = 64 << 10;
 

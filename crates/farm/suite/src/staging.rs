@@ -24,7 +24,7 @@ use std::{
 #[derive(Clone, Copy)]
 pub enum Times<'a> {
     Own,
-    /// Only the place of each among these, which are sorted, shows. See [`stage_in_order`].
+    /// Only the position of each among these, which are sorted, shows. See [`stage_in_order`].
     InOrder(&'a [SystemTime]),
     /// They are no part of a stage's key, but for those of files that may hold a certificate.
     Fixed,

@@ -85,7 +85,7 @@ pub fn is_carried(path: &[u8]) -> bool {
 /// The id of the host's clock that counts the calling thread's scheduler ticks, which a paused VM does not add to.
 pub const CLOCK_THREAD_TICKS: u32 = (-4_i32).cast_unsigned();
 
-/// The most that a caller may copy out of a member at once.
+/// The most that a client may copy out of a member at once.
 pub const MAX_COPIED_BYTES: u64 = 4 << 30;
 pub const MAX_COPIED_ENTRIES: usize = 100_000;
 pub const COPIED_CHUNKS_PER_TURN: usize = 32;

@@ -32,7 +32,7 @@ pub enum ToGuest<'a> {
     PowerOn(Box<Boot>),
     /// Ends every process and connection in silence, within this turn and whatever its limit.
     /// The disk stays, and [`Channel::ReadFiles`] still works.
-    /// The disk loses all that it could, none of it, or with `None` what chance chooses.
+    /// The disk loses all that it could, none of it, or with `None` what the seed chooses.
     PowerOff { lose_unsynced: Option<bool> },
     /// The same at the episode's end, where every file and mount stays as programs last saw it.
     Halt,
@@ -96,7 +96,7 @@ pub enum ToGuest<'a> {
     DumpCore { pid: u32 },
     /// Asks for the next [`FromGuest::Copied`]s of a file or folder. It comes again until they have ended.
     CopyOut { path: &'a str },
-    /// Opens a byte stream for an outside caller.
+    /// Opens a byte stream for an outside client.
     Open { channel: u64, to: Channel },
     /// Input for a channel, within the credit given.
     Input {
@@ -108,7 +108,7 @@ pub enum ToGuest<'a> {
     InputEnd { channel: u64 },
     /// The guest may send this many more bytes.
     Credit { channel: u64, bytes: u32 },
-    /// The caller is gone: the command is killed, or the connection closed.
+    /// The client is gone: the command is killed, or the connection closed.
     Close { channel: u64 },
     /// Starts the command, which was held back or has ended.
     Start,
@@ -315,7 +315,7 @@ pub enum FromGuest<'a> {
         channel: u64,
         bytes: u32,
     },
-    /// A caller's command has exited. Its output goes on, with a second window of credit, until nothing holds it.
+    /// A client's command has exited. Its output goes on, with a second window of credit, until nothing holds it.
     CommandExited {
         channel: u64,
         code: i32,
@@ -415,7 +415,7 @@ pub enum FromGuest<'a> {
     },
 }
 
-/// A member runs a command in another through a channel, as an outside caller does.
+/// A member runs a command in another through a channel, as an outside client does.
 #[derive(Serialize, Deserialize)]
 pub enum Relayed<'a> {
     FromCaller(#[serde(borrow)] ToGuest<'a>),
@@ -504,7 +504,7 @@ impl Look {
     }
 }
 
-/// The next piece of the files that a caller has asked for.
+/// The next piece of the files that a client has asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Copied<'a> {
     /// `name` goes on from the path that was asked for. A regular file's bytes follow, and a link has a `target`.
@@ -559,7 +559,7 @@ pub struct Boot {
     pub cpus: u16,
     /// The base is the host's own system folders, and not an image.
     pub host_base: bool,
-    /// It may become a kept trunk, so the agent must hear of those files before they are read.
+    /// It may become a cached base run, so the agent must hear of those files before they are read.
     pub may_be_kept: bool,
     pub memory_bytes: u64,
     pub disk_bytes: u64,

@@ -100,7 +100,7 @@ pub struct Overrides {
     pub is_privileged: bool,
 }
 
-/// What every part of the cluster must hear of a member.
+/// What every shard of the cluster must hear of a member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
     /// Its command has started, and its hooks have run.
@@ -131,7 +131,7 @@ pub enum News {
     },
     /// It has removed, replaced or moved one of its [`Service::followed_links`], or a folder above that.
     LinkChanged(String),
-    /// This has begun to hold, or has ended. Only its own part hears of it.
+    /// This has begun to hold, or has ended. Only its own shard hears of it.
     Doubt(Doubt, bool),
     /// A writer's failure has cut a line after these bytes, on its way from the first end of a connection to the second.
     Cut {

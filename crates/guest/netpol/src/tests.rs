@@ -1,4 +1,4 @@
-//! The script's form. `network_policies.rs` of the end-to-end tests sends real packets through drawn policies.
+//! The script's form. `network_policies.rs` of the end-to-end tests sends real packets through random policies.
 
 use super::*;
 use serde_json::{Value, from_value, json};

@@ -1,4 +1,4 @@
-//! A byte stream between an outside caller and a member. Credit bounds it both ways.
+//! A byte stream between an outside client and a member. Credit bounds it both ways.
 
 use crate::{
     ChannelEvent, Error,
@@ -15,13 +15,13 @@ use tokio::sync::{Semaphore, mpsc};
 /// Naming a file takes no credit, so names have a bound of their own.
 const MAX_FILES: u32 = 20_000;
 
-/// The part's end of a channel.
+/// The shard's end of a channel.
 pub(crate) struct Channel {
-    /// The member's place among the part's own.
+    /// The member's position among the shard's own.
     pub slot: usize,
     events: mpsc::UnboundedSender<ChannelEvent>,
     input_room: Arc<Semaphore>,
-    /// Input that the guest has not yet given credit for, and output that the caller has not yet taken.
+    /// Input that the guest has not yet given credit for, and output that the client has not yet taken.
     pub input_bytes: u32,
     pub output_bytes: u32,
     was_backed_up: Arc<AtomicBool>,
@@ -38,7 +38,7 @@ enum Activity {
     InUse,
     /// The cluster may be warping.
     Idle,
-    /// It is in use again. Its caller hears these once it holds the cluster, and the warps so far are logged.
+    /// It is in use again. Its client hears these once it holds the cluster, and the warps so far are logged.
     Waking(Vec<ChannelEvent>),
     /// Nobody outside is left to see a warp. It stays open so that the server gets all that was sent, unless it writes.
     Deserted,
@@ -155,7 +155,7 @@ impl Channel {
         }
     }
 
-    /// A caller that is gone has already asked to close the channel.
+    /// A client that is gone has already asked to close the channel.
     fn tell(&mut self, event: ChannelEvent) {
         self.wake();
         match &mut self.activity {
@@ -230,7 +230,7 @@ impl ChannelOutput {
         event
     }
 
-    /// Whether a whole window of output has waited for the caller since this was last asked.
+    /// Whether a whole window of output has waited for the client since this was last asked.
     pub fn take_backed_up(&self) -> bool {
         self.was_backed_up.swap(false, Relaxed)
     }

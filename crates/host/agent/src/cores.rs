@@ -1,9 +1,9 @@
-//! Chooses a core for each running part, together with the other agents on the machine.
+//! Chooses a core for each running shard, together with the other agents on the machine.
 //!
-//! A part claims its core by binding an abstract socket name, which the host frees however the agent ends.
+//! A shard claims its core by binding an abstract socket name, which the host frees however the agent ends.
 //! Every core's first claim is taken before any second one. Claims guide placement only, so nothing else rests on them.
 //!
-//! A part may also borrow idle cores that nobody has claimed. That takes another name, so it keeps no claim from them.
+//! A shard may also borrow idle cores that nobody has claimed. That takes another name, so it keeps no claim from them.
 
 use crate::hooks;
 use rustix::{
@@ -17,10 +17,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Past this many parts on every core, it no longer matters where one more goes.
+/// Past this many shards on every core, it no longer matters where one more goes.
 const CLAIMS_PER_CORE: usize = 16;
 
-/// A part that has woken to find no free core looks again after this long.
+/// A shard that has woken to find no free core looks again after this long.
 const LOOK_AGAIN_NS: u64 = 1_000_000;
 
 /// The host counts idle time in ticks of this length.
@@ -69,7 +69,7 @@ fn is_claimed(core: usize) -> bool {
     !nameless().is_some_and(|socket| take_name(&socket, core, 0))
 }
 
-/// The cores that are the caller's `own`, or that no part has claimed.
+/// The cores that are the caller's `own`, or that no shard has claimed.
 pub fn own_and_unclaimed(cores: &[usize], own: &[usize]) -> Vec<usize> {
     cores.iter().copied().filter(|core| own.contains(core) || !is_claimed(*core)).collect()
 }
@@ -85,13 +85,13 @@ impl BorrowedCore {
         Some(Self { core, _socket: socket })
     }
 
-    /// Whether a part has claimed it since, so that it must be given back.
+    /// Whether a shard has claimed it since, so that it must be given back.
     pub fn is_wanted(&self) -> bool {
         is_claimed(self.core)
     }
 }
 
-/// Counts the waits of other episodes for a part, or for any part of a host.
+/// Counts the waits of other episodes for a shard, or for any shard of a host.
 #[derive(Default)]
 pub struct Awaited(Arc<()>);
 
@@ -134,7 +134,7 @@ fn from_core(cores: &[usize], first: usize) -> Vec<usize> {
 
 pub struct CoreClaim {
     pub core: usize,
-    /// How many parts had the core first.
+    /// How many shards had the core first.
     row: usize,
     socket: Option<OwnedFd>,
     look_again_real_ns: u64,
@@ -163,12 +163,12 @@ impl CoreClaim {
         Some(Self { core, row, socket: Some(socket), look_again_real_ns: u64::MAX, idle_ticks: Vec::new() })
     }
 
-    /// Leaves the core to others while the part sleeps.
+    /// Leaves the core to others while the shard sleeps.
     pub fn release(&mut self) {
         self.socket = None;
     }
 
-    /// Claims the same core again, or a free one if another part has that by now. If none is free it shares its own,
+    /// Claims the same core again, or a free one if another shard has that by now. If none is free it shares its own,
     /// and looks again in a while, since such claims last only for milliseconds.
     pub fn renew(&mut self, cores: &[usize], real_ns: u64) {
         if self.socket.is_some() && real_ns < self.look_again_real_ns {
@@ -182,7 +182,7 @@ impl CoreClaim {
         }
     }
 
-    /// Moves to a better claim if the part has been kept waiting for its core, and says whether the core changed.
+    /// Moves to a better claim if the shard has been kept waiting for its core, and says whether the core changed.
     pub fn rebalance(&mut self, cores: &[usize], contended: bool) -> bool {
         let before = std::mem::take(&mut self.idle_ticks);
         if !contended {
@@ -233,7 +233,7 @@ mod tests {
 
     #[test]
     fn parts_spread_evenly_and_a_crowded_one_takes_a_freed_core() {
-        // Core numbers that no real part, and no other run of this test, competes for.
+        // Core numbers that no real shard, and no other run of this test, competes for.
         let cores = [0, 1].map(|nth| (1 << 32) + 2 * std::process::id() as usize + nth);
         let [first, second, mut third] = [(); 3].map(|()| CoreClaim::take(&cores));
         assert_eq!([first.core, second.core, third.core], [cores[0], cores[1], cores[0]]);

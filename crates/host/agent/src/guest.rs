@@ -71,7 +71,7 @@ pub struct Guest {
     device: Mapped<Device>,
     /// As of its last turn. Zero until it has had one.
     process_count: u32,
-    /// Its place in the windows.
+    /// Its position in the windows.
     slot: usize,
     status: Vec<u8>,
 }

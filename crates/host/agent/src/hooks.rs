@@ -25,7 +25,7 @@ mod present {
         Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next()?.to_owned()))
     });
 
-    /// The chosen part's agent dies the first time that it has done the chosen step and knows of the chosen warp.
+    /// The chosen shard's agent dies the first time that it has done the chosen step and knows of the chosen warp.
     pub fn crash_point(part: u16, seq: u64, step: &str) {
         if TARGET.as_ref().is_some_and(|target| (target.0, target.2.as_str()) == (part, step) && seq >= target.1) {
             let _ = kill_process(getpid(), Signal::KILL);
@@ -54,7 +54,7 @@ mod present {
         env::var("LOCKSTEP_CLAIM_CORES").ok()?.parse().ok()
     }
 
-    /// With `LOCKSTEP_OWN_CORES=NAME`, the agent seats its parts as if it had the machine to itself: its claims go by
+    /// With `LOCKSTEP_OWN_CORES=NAME`, the agent seats its shards as if it had the machine to itself: its claims go by
     /// that name, every unclaimed core counts as idle, and lanes count as saving time.
     pub fn own_cores() -> Option<&'static str> {
         static NAME: LazyLock<Option<String>> = LazyLock::new(|| env::var("LOCKSTEP_OWN_CORES").ok());
@@ -100,7 +100,7 @@ mod present {
         env::var_os("LOCKSTEP_SLOWNESS_FILE").and_then(read).unwrap_or(1)
     }
 
-    /// While the file `LOCKSTEP_STARVING_FILE` is there, a part waits 19 times as long as it has run. Gives that time.
+    /// While the file `LOCKSTEP_STARVING_FILE` is there, a shard waits 19 times as long as it has run. Gives that time.
     pub fn starve(ran_ns: u64) -> u64 {
         let waited_ns = existing("LOCKSTEP_STARVING_FILE").map_or(0, |_| 19 * ran_ns);
         std::thread::sleep(Duration::from_nanos(waited_ns));

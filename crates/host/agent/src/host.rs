@@ -1,4 +1,4 @@
-//! What all the parts on one agent share.
+//! What all the shards on one agent share.
 
 use crate::{
     Error, Part, PartSpec, RestoreAs, State,
@@ -76,12 +76,12 @@ impl Host {
         })))
     }
 
-    /// Starts a part's thread and returns at once. A part that cannot boot ends as failed.
+    /// Starts a shard's thread and returns at once. A shard that cannot boot ends as failed.
     pub fn start(&self, spec: PartSpec) -> Result<Part, Error> {
         self.start_after(spec, |_| {})
     }
 
-    /// The same, where the part gets what `first` asks of it before it runs.
+    /// The same, where the shard gets what `first` asks of it before it runs.
     pub(crate) fn start_after(&self, spec: PartSpec, first: impl FnOnce(&Part)) -> Result<Part, Error> {
         check(&spec).map_err(Error::Refused)?;
         let (handle, endpoint) = Part::new(State::Running)?;
@@ -91,12 +91,12 @@ impl Host {
         Ok(handle)
     }
 
-    /// Until the result is dropped, idle cores are lent only to this part and others like it.
+    /// Until the result is dropped, idle cores are lent only to this shard and others like it.
     pub(crate) fn favour(&self, part: &Part) -> impl Send + use<> {
         (self.0.awaited.begin(), part.awaited().begin())
     }
 
-    /// Makes a paused part from a snapshot, and blocks meanwhile. Like a fork's copy, it ends as failed unless it gets
+    /// Makes a paused shard from a snapshot, and blocks meanwhile. Like a fork's copy, it ends as failed unless it gets
     /// [`Command::Commit`](crate::Command::Commit) within `lease_ms`. [`Error::Refused`] says why this host can never run it.
     pub fn restore(
         &self,

@@ -1,11 +1,11 @@
-//! Runs one host's parts of clusters.
+//! Runs one host's shards of clusters.
 //!
 //! A [`Host`] starts a [`Part`]: one thread that takes turns with the guests of one cluster. From the outside in:
 //!
-//! - [`node`] is the farm's node. It steers parts through `host`, `part`, `state` and `channel`.
-//! - `part` is a part's thread. Its [`lockstep_world::World`] holds the episode's members, links, faults and verdict.
+//! - [`node`] is the farm's node. It steers shards through `host`, `part`, `state` and `channel`.
+//! - `part` is a shard's thread. Its [`lockstep_world::World`] holds the episode's members, links, faults and verdict.
 //! - `replay` decides whether this host can follow a recording, and `stand_ins` makes up for the files that differ here.
-//! - [`snapshot`] is the file that holds a part and its guests.
+//! - [`snapshot`] is the file that holds a shard and its guests.
 //! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `base`, `telltales`, `cores` and `memory` are its ways to the host.
 
 mod base;

@@ -1,4 +1,5 @@
-//! A cluster that cannot write its output fails, while a snapshot or a caller's copy can be made again. So those stop short of a full disk.
+//! A cluster that cannot write its output fails, while a snapshot or a client's copy can be made again. So those stop
+//! short of a full disk.
 
 use crate::memory;
 use futures_util::StreamExt;
@@ -41,7 +42,8 @@ pub fn sparing(folder: &Path, bytes: ByteStream) -> io::Result<ByteStream> {
     Ok(bytes.map(move |chunk| chunk.and_then(|chunk| check_spare(&folder, chunk.len() as u64).map(|()| chunk))).boxed())
 }
 
-/// Sends copies that were made for a caller. They take room for as long as that likes, so a team's copies get about half of what is free.
+/// Sends copies that were made for a client. They take room for as long as that likes, so a team's copies get about
+/// half of what is free.
 pub fn lend<const N: usize>(team: &Team, copies: [File; N]) -> lockstep_api::Result<[ByteStream; N]> {
     static BYTES: Portions = Portions::new(1);
     let (_, free_bytes, _) = room(&copies[0])?;

@@ -1,4 +1,4 @@
-//! What a part tells its callers, beside its answers to [`Command`](crate::Command)s.
+//! What a shard tells its callers, beside its answers to [`Command`](crate::Command)s.
 
 use lockstep_record::{Record, output::Stream};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub enum Error {
     /// The host failed to do it.
     #[error("{0}")]
     Host(String),
-    /// A file that a caller has asked for could not be written.
+    /// A file that a client has asked for could not be written.
     #[error("its host cannot write the cluster's files: {1}")]
     Unwritten(lockstep_api::ErrorKind, String),
 }

@@ -11,7 +11,7 @@ pub(crate) enum Decline {
     Message,
     /// A guest's disk flush was in flight.
     Disk,
-    /// An outside caller had a hold.
+    /// An outside client had a hold.
     Hold,
     /// The next event was within the base latency.
     Short,
@@ -43,7 +43,7 @@ pub struct Stats {
     pub late_transit_ns: u64,
     /// all waited for something else within the base latency,
     pub short_gap_ns: u64,
-    /// or all were idle and time passed at the stock rate.
+    /// or all were idle and time passed at the real rate.
     pub paced_ns: u64,
     /// How many idle spells met each reason.
     pub declined: Declined,

@@ -35,7 +35,7 @@ pub struct Config {
     /// This host's index among the cluster's hosts.
     pub host: usize,
     pub hosts: usize,
-    /// Without warps, idle time passes at the stock rate.
+    /// Without warps, idle time passes at the real rate.
     pub warps: bool,
     /// What a member does reaches no other for this long. It is at least the base latency.
     pub lookahead_ns: u64,
@@ -72,11 +72,12 @@ pub struct Local {
     pub busy_until_ns: u64,
     /// Some packet is on its way until then. It may wake nobody, and no warp may pass it all the same.
     pub flight_until_ns: u64,
-    /// An outside caller has input for a member. It needs a time, which only a host that [is awake](crate::Barrier::is_awake) can give.
+    /// An outside client has input for a member. It needs a time, which only a host that [is
+    /// awake](crate::Barrier::is_awake) can give.
     pub has_input: bool,
     /// A guest's disk flush is in flight.
     pub flushing: bool,
-    /// An outside caller has a hold, or wants one.
+    /// An outside client has a hold, or wants one.
     pub held: bool,
     /// The warp log has no room.
     pub log_full: bool,

@@ -20,7 +20,7 @@ pub enum Faults {
     Ongoing,
     /// The last, if there was any, began or ended at `last_ns`.
     Over { last_ns: Option<i64>, now_ns: i64 },
-    /// None is planned, but a driver or a caller has asked for one that it may yet undo.
+    /// None is planned, but a driver or a client has asked for one that it may yet undo.
     Held { last_ns: i64, now_ns: i64 },
 }
 

@@ -88,7 +88,7 @@ pub enum Outcome {
     Unknown,
 }
 
-/// An operation's place in the order of calls.
+/// An operation's position in the order of calls.
 pub type Id = u32;
 
 pub struct Operation {
@@ -97,7 +97,7 @@ pub struct Operation {
     pub end: u32,
     pub call_ns: i64,
     pub end_ns: i64,
-    /// Its places among the clients and the nodes.
+    /// Its positions among the clients and the nodes.
     pub client: u32,
     node: u32,
     pub outcome: Outcome,

@@ -26,7 +26,7 @@ struct Log {
 pub struct Logs {
     level: Level,
     logs: IndexMap<Option<Atom>, Log>,
-    /// Of each operation, with the place of its log.
+    /// Of each operation, with the position of its log.
     calls: Vec<(usize, Call)>,
 }
 

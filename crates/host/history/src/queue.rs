@@ -19,7 +19,7 @@ enum Kind {
 #[derive(Default)]
 struct Message {
     enqueues: Vec<Id>,
-    /// Each with its place in what that operation returned.
+    /// Each with its position in what that operation returned.
     deliveries: Vec<(Id, usize)>,
     may_be_taken: bool,
 }

@@ -27,7 +27,7 @@ pub enum Token {
     Integer(i64),
     /// A string, a keyword or a symbol, between these bytes of the source.
     Text(u32, u32),
-    /// A string that had escapes, by its place among the tape's own texts.
+    /// A string that had escapes, by its position among the tape's own texts.
     Unescaped(u32),
     /// Any other number, whose spelling is among those too.
     Number(u32),

@@ -53,7 +53,7 @@ impl World {
         self.moves.clone().into_iter().collect()
     }
 
-    /// Every part does this. The member itself learns of it as it boots.
+    /// Every shard does this. The member itself learns of it as it boots.
     pub(super) fn readdress(&mut self, member: u16, at_ns: u64) {
         let Some(next) = self.next_addresses(member) else { return };
         if let Some(slot) = self.slot_of(member) {

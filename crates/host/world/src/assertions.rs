@@ -111,7 +111,7 @@ fn parse(line: &[u8]) -> serde_json::Result<Line> {
     serde_json::from_slice(line).or_else(|error| {
         let line = String::from_utf8_lossy(line);
         let mended: Line = serde_json::from_str(&line).or_else(|_| serde_json::from_str(&as_json(&line)))?;
-        // Mending could make two of a history's values one.
+        // Repairing could make two of a history's values one.
         if mended.lockstep_history.is_some() { Err(error) } else { Ok(mended) }
     })
 }

@@ -10,10 +10,10 @@ use std::collections::{BTreeSet, VecDeque};
 /// A fork stop's number is also its lease's id, so they count from above every hold's.
 pub(super) const FORK_STOPS_FROM: u64 = 1 << 48;
 
-/// What a part can ask the whole cluster to stop for.
+/// What a shard can ask the whole cluster to stop for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StopReason {
-    /// Something on the schedule may be due, or a part wants to be sure that it has seen all earlier requests.
+    /// Something on the schedule may be due, or a shard wants to be sure that it has seen all earlier requests.
     Tick,
     Pause,
     Resume {
@@ -42,7 +42,7 @@ pub enum StopReason {
     },
     /// Ends the episode for this reason, with no verdict unless it has one.
     CutOff(Cause, String),
-    /// A caller is about to reach into a replay, which is a new run from here.
+    /// A client is about to reach into a replay, which is a new run from here.
     StopFollowing,
     /// Keeps everything as it is, for a fork. Other requests wait until each `ForkStop` has had its `EndForkStop`.
     ForkStop,
@@ -52,14 +52,15 @@ pub enum StopReason {
     Commit {
         resume: bool,
     },
-    /// Lets a paused cluster run until this channel of the asking part has its `Leave`.
+    /// Lets a paused cluster run until this channel of the asking shard has its `Leave`.
     Visit {
         channel: u64,
     },
     Leave {
         channel: u64,
     },
-    /// Each part fails here if its members may have missed a file. No part reaches a later stop before all have passed this one.
+    /// Each shard fails here if its members may have missed a file. No shard reaches a later stop before all have passed
+    /// this one.
     CheckFiles,
     /// A member said this after that many restarts and relaunches.
     News {
@@ -126,9 +127,9 @@ pub struct Asked {
 pub struct Control {
     pub paused: bool,
     until_ns: Option<u64>,
-    /// A caller's `pause` has stopped it, and it has not run since.
+    /// A client's `pause` has stopped it, and it has not run since.
     is_paused_by_order: bool,
-    /// The parts' channels for which alone the cluster runs. A pause or a resume overrules them,
+    /// The shards' channels for which alone the cluster runs. A pause or a resume overrules them,
     /// and the pause at the end of a resume is exact, whatever has opened on the way.
     visitors: BTreeSet<(u16, u64)>,
     fork_stops: BTreeSet<u64>,
@@ -153,7 +154,7 @@ impl Control {
     }
 
     /// A copy starts paused. Requests that waited for the fork stay with the source. Fork stops are counted afresh,
-    /// since others come and go during a fork, and the parts may have seen different numbers of them.
+    /// since others come and go during a fork, and the shards may have seen different numbers of them.
     pub(super) fn of_copy() -> Self {
         Self { paused: true, committed: false, ..Self::new(None) }
     }
@@ -176,7 +177,7 @@ impl Control {
         self.paused |= self.until_ns.take_if(|until_ns| *until_ns <= now_ns).is_some();
     }
 
-    /// A caller has its say again while the cluster is paused, or on its way to a pause.
+    /// A client has its say again while the cluster is paused, or on its way to a pause.
     pub(super) fn awaits_caller(&self) -> bool {
         self.runs_only_for_visitors() || self.until_ns.is_some()
     }
@@ -186,7 +187,7 @@ impl Control {
         self.paused || !self.visitors.is_empty()
     }
 
-    /// Whether new input on an open connection must ask for one too. That does not undo a caller's `pause`.
+    /// Whether new input on an open connection must ask for one too. That does not undo a client's `pause`.
     pub fn needs_visit(&self, part: u16, channel: u64) -> bool {
         self.runs_only_for_visitors() && !self.is_paused_by_order && !self.visitors.contains(&(part, channel))
     }
@@ -195,7 +196,8 @@ impl Control {
         !self.fork_stops.is_empty()
     }
 
-    /// Fork stops are numbered alike on every part. A reading would not do, since a paused cluster can change at one reading.
+    /// Fork stops are numbered alike on every shard. A reading would not do, since a paused cluster can change at one
+    /// reading.
     pub fn last_fork_stop(&self) -> u64 {
         self.last_fork_stop
     }
@@ -204,7 +206,7 @@ impl Control {
         self.fork_stops.contains(&id)
     }
 
-    /// For a cluster that has moved at this stop. Other stops and requests may have reached only some of its parts.
+    /// For a cluster that has moved at this stop. Other stops and requests may have reached only some of its shards.
     pub fn keep_only_fork_stop(&mut self, id: u64) {
         (self.fork_stops, self.last_fork_stop, self.requests) = ([id].into(), id, VecDeque::new());
     }

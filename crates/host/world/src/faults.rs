@@ -30,7 +30,7 @@ impl World {
         Some(fault)
     }
 
-    /// Every part applies every fault, as far as it concerns that part.
+    /// Every shard applies every fault, as far as it concerns that shard.
     pub fn apply(
         &mut self,
         fault @ &Fault { at_ns, ref action, .. }: &Fault,
@@ -170,7 +170,7 @@ impl World {
         }
     }
 
-    /// What a fault is about to do to one of this part's members.
+    /// What a fault is about to do to one of this shard's members.
     fn effect_on_member(&self, slot: usize, action: &Action, by: Author, at_ns: u64) -> Effect {
         let member = &self.members[slot];
         let (life, is_on, is_off) =

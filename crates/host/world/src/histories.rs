@@ -1,7 +1,7 @@
 //! Keeps the operations that members record, and has them checked.
 //!
 //! One member's history is checked as soon as it asks. One that several members record is *joined*: the request goes to all
-//! parts, each sends what its members have recorded since the last time, and the asker's part checks it once all have.
+//! shards, each sends what its members have recorded since the last time, and the asker's shard checks it once all have.
 //! At the verdict, each member that is still at work asks for a last check, if it needs one.
 
 use super::{StopReason, World, assertions::clipped};
@@ -20,7 +20,7 @@ const SENT_BYTES: usize = 256 << 10;
 const JOINED: &str =
     "Several members share this history. If their stores are separate, give each `History` its own name.";
 
-/// What all parts must hear of a member's history.
+/// What all shards must hear of a member's history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HistoryNews {
     Opened,
@@ -44,7 +44,7 @@ pub(super) struct Histories {
     checks: Vec<Check>,
     /// By member, how many bytes and histories it has recorded.
     used: BTreeMap<u16, [usize; 2]>,
-    /// What this part has yet to ask for, with the slot of the member for which it does.
+    /// What this shard has yet to ask for, with the slot of the member for which it does.
     requests: Vec<(usize, StopReason)>,
     last_fault_ns: Option<u64>,
     /// The last checks have been asked for.
@@ -53,7 +53,7 @@ pub(super) struct Histories {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct History {
-    /// The members that all parts know to have it.
+    /// The members that all shards know to have it.
     members: BTreeSet<u16>,
     has_own_times: bool,
     /// By member and instance. A member's instances are checked apart, and only on request, unless the history is joined.
@@ -282,7 +282,7 @@ impl World {
         }
     }
 
-    /// All parts hear it at one stop.
+    /// All shards hear it at one stop.
     pub(super) fn hear_history(&mut self, member: u16, name: &str, at_ns: u64, news: &HistoryNews, now_ns: u64) {
         let own_slot = self.slot_of(member);
         let history = self.histories.by_name.entry(name.to_owned()).or_default();

@@ -29,7 +29,7 @@ pub struct Inbox {
     due_ns: u64,
     ack_due_ns: u64,
     order_due_ns: u64,
-    /// Encoded messages from outside callers, which have no time yet.
+    /// Encoded messages from outside clients, which have no time yet.
     outside: Vec<Vec<u8>>,
     /// By sender.
     withheld: BTreeMap<u16, Withheld>,
@@ -98,7 +98,7 @@ impl Inbox {
         self.queue.push_back(encoded(&Delivery { at_ns, message: message.clone() }, message));
     }
 
-    /// Keeps an outside caller's message until [`stamp`](Self::stamp).
+    /// Keeps an outside client's message until [`stamp`](Self::stamp).
     pub fn push_outside(&mut self, message: &ToGuest) {
         self.outside.push(encoded(message, message));
     }
@@ -107,7 +107,7 @@ impl Inbox {
         !self.outside.is_empty()
     }
 
-    /// Gives outside callers' messages their time.
+    /// Gives outside clients' messages their time.
     pub fn stamp(&mut self, now_ns: u64) {
         for bytes in mem::take(&mut self.outside) {
             self.push(now_ns, &decode(&mut &bytes[..]).expect("it was encoded here"));

@@ -1,7 +1,7 @@
 //! The episode's world: members, links, faults and the verdict. It does no I/O and reads no clock, and a fork clones it.
 //!
-//! A part's world has only that part's members and the packets on their way to them. The rest changes only at the barrier's
-//! stops, which all parts see at the same readings and in the same order. So each part keeps its own copy of that, and
+//! A shard's world has only that shard's members and the packets on their way to them. The rest changes only at the barrier's
+//! stops, which all shards see at the same readings and in the same order. So each shard keeps its own copy of that, and
 //! none has to ask another.
 
 mod activity;
@@ -68,20 +68,21 @@ pub struct World {
     pub plan: Arc<Plan>,
     /// The branch that this copy runs.
     pub branch: Option<String>,
-    /// It is a copy for one of its episode's branches. A trunk may have a branch's name too, from an earlier run.
+    /// It is a copy for one of its episode's branches. A base run may have a branch's name too, from an earlier run.
     is_branch: bool,
-    /// Only this part's. An index into it is a slot.
+    /// Only this shard's. An index into it is a slot.
     pub members: Vec<Member>,
     pub switch: Switch,
     pub control: Control,
     pub events: Vec<Event>,
-    /// Those of this part's members, in order.
+    /// Those of this shard's members, in order.
     pub assertions: Vec<Assertion>,
     /// Those still to come, in order.
     faults: VecDeque<Fault>,
     /// The conditions of links, disks, CPUs and dates.
     in_force: InForce<life::Origin>,
-    /// The faults that were undone early or left out, whose planned undoings must do nothing. Each says whether it was drawn.
+    /// The faults that were undone early or left out, whose planned recovery actions must do nothing. Each says whether
+    /// it was random.
     void: Vec<(Action, bool)>,
     /// Of every member of the cluster.
     lives: Vec<life::Life>,
@@ -159,7 +160,7 @@ impl World {
         self.plan.slot_of(member)
     }
 
-    /// What the episode says of one of this part's members.
+    /// What the episode says of one of this shard's members.
     pub fn spec(&self, slot: usize) -> &lockstep_episode::Member {
         &self.plan.episode.members[usize::from(self.members[slot].record.index)]
     }

@@ -1,7 +1,7 @@
 //! Whether a member is up, and if not, who took it down.
 //!
-//! Every part keeps one [`Life`] for each member of the cluster, and only [`Life::step`] changes it. It knows the exits
-//! that all parts hear of: each one in a cluster with services, and otherwise only those that a fault caused.
+//! Every shard keeps one [`Life`] for each member of the cluster, and only [`Life::step`] changes it. It knows the exits
+//! that all shards hear of: each one in a cluster with services, and otherwise only those that a fault caused.
 
 use super::World;
 use lockstep_episode::{Action, Fault, Member};
@@ -127,11 +127,11 @@ pub struct Life {
     stops: Vec<Stop>,
     /// Who has signalled its processes since its command started.
     signaller: Author,
-    /// A drawn fault has named it.
+    /// A random fault has named it.
     has_met_draw: bool,
     /// How many of its steps have made way for the next machine.
     steps_done: u16,
-    /// When all parts heard that the present one has succeeded.
+    /// When all shards heard that the present one has succeeded.
     step_ended_ns: Option<u64>,
 }
 
@@ -384,7 +384,7 @@ impl Life {
         }
     }
 
-    /// Who has taken away what an action might have found, unless the file could have foreseen that: a guest or a caller,
+    /// Who has taken away what an action might have found, unless the file could have foreseen that: a guest or a client,
     /// or else a draw of another kind.
     pub fn holder(&self, action: &Action) -> Option<Author> {
         let stops = self.stops.iter().flat_map(|stop| Some((*stop.authors.last()?, stop.is_like(action))));

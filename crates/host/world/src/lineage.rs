@@ -1,4 +1,4 @@
-//! Where a run's chance comes from, and the forks and faults that have made it what it is.
+//! Where a run's randomness comes from, and the forks and faults that have made it what it is.
 
 use super::{Power, World};
 use lockstep_device::{MAX_DRAW_KEYS, ToGuest};
@@ -28,7 +28,7 @@ impl Lineage {
         super::possible::are_valid(&self.faults, members)
     }
 
-    /// Random bytes for the purpose that `label` names. They do not depend on what else was drawn, or on which part.
+    /// Random bytes for the purpose that `label` names. They do not depend on what else was drawn, or on which shard.
     pub fn entropy(&self, label: &str) -> [u8; 32] {
         entropy(self.seed, label)
     }
@@ -88,7 +88,7 @@ impl World {
         entropy(forks.fold(self.plan.episode.seed.unwrap_or(0), |seed, fork| fork.next_seed(seed)), label)
     }
 
-    /// Makes this copy its own run: a branch, or else a caller's copy, whose chance comes from the name of its cluster.
+    /// Makes this copy its own run: a branch, or else a client's copy, whose randomness comes from the name of its cluster.
     pub(super) fn become_copy(&mut self, branch: Option<&Branch>, cluster: &str, at_ns: u64) {
         let name = branch.map_or(cluster, |branch| &branch.name).to_owned();
         let after_faults = self.lineage.faults_at(at_ns);
@@ -96,13 +96,13 @@ impl World {
         self.take_fork(ForkPoint { at_ns, name, after_faults, unnamed: branch.is_none(), seed, draws: None });
     }
 
-    /// Its own, while it still runs with that of the episode whose trunk it grew from.
+    /// Its own, while it still runs with that of the episode whose base run it grew from.
     fn seed_to_take(&self) -> Option<u64> {
         let is_trunk = self.lineage.forks.iter().all(ForkPoint::is_to_own_seed);
         self.plan.own_seed.filter(|own| *own != self.lineage.seed && is_trunk)
     }
 
-    /// Keeps a continuation from having the same chance as the run that it was copied from. A replay redoes that by
+    /// Keeps a continuation from having the same randomness as the run that it was copied from. A replay redoes that by
     /// itself. One that grew from a stage waits for set-up, since its episode has no time for an earlier fork.
     pub(super) fn take_own_seed(&mut self, at_ns: u64) {
         if let Some(fork) = self.fork_to_own_seed(at_ns).filter(|_| !self.awaits_setup()) {
@@ -121,7 +121,7 @@ impl World {
         Some(ForkPoint::to_own_seed([*seed, own], at_ns, self.lineage.faults_at(at_ns)))
     }
 
-    /// The seed with which the episode alone would have the chance that it has now.
+    /// The seed with which the episode alone would have the randomness that it has now.
     pub fn own_seed(&self) -> Option<u64> {
         let forks = &self.lineage.forks;
         let (shared, own) = forks.split_at(forks.iter().take_while(|fork| fork.is_to_own_seed()).count());
@@ -189,7 +189,7 @@ impl World {
         member.inbox.push(at_ns, &ToGuest::DrawKeys(keys));
     }
 
-    /// The episode that gives this run from the start, with no copy and no caller, and with these members.
+    /// The episode that gives this run from the start, with no copy and no client, and with these members.
     pub fn as_it_ran(&self, members: &[Member]) -> Episode {
         let submitted = &self.plan.episode;
         let Lineage { forks, forks_to_come, faults, .. } = &self.lineage;

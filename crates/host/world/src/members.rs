@@ -1,4 +1,4 @@
-//! This part's members: their power, and what waits for them.
+//! This shard's members: their power, and what waits for them.
 
 use super::{
     Ending, MAX_EVENTS, StopReason, World, assertions::AssertionLines, ledger::UnfinishedFaults, verdict::Failure,
@@ -191,7 +191,7 @@ impl World {
         self.fail(Failure { at_ns, member, reason, cause: Cause::Unchecked })
     }
 
-    /// One of this part's members has failed the episode.
+    /// One of this shard's members has failed the episode.
     pub(super) fn fail(&mut self, failure: Failure) -> Option<StopReason> {
         (!self.is_left_behind(&failure) && self.findings.failed_here(&failure)).then_some(StopReason::Failed(failure))
     }

@@ -1,4 +1,4 @@
-//! A packet's way to one of this part's members.
+//! A packet's way to one of this shard's members.
 //!
 //! A packet waits on its link until its last base latency begins, and until then a fault may still drop it. Faults come
 //! only at stops. So its receiver's kernel may have it earlier, which lets a window run past that moment, and each stop
@@ -10,7 +10,7 @@ use lockstep_device::{BASE_LATENCY_NS, Hearing, MAX_POSTED_LATENCY_NS, NEVER, Ro
 use std::{collections::BTreeSet, ops::Range};
 
 impl World {
-    /// Takes a packet for one of this part's members, whose kernel may have collected it from the post already.
+    /// Takes a packet for one of this shard's members, whose kernel may have collected it from the post already.
     pub fn receive(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8], now_ns: u64, is_collected: bool) {
         let has_taken_off = arrival_ns < now_ns.saturating_add(BASE_LATENCY_NS);
         if has_taken_off && is_collected {

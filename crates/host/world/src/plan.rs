@@ -1,4 +1,4 @@
-//! What a part was asked to run, and where.
+//! What a shard was asked to run, and where.
 
 use super::footprint;
 use lockstep_device::{Cpu, Date};
@@ -6,7 +6,7 @@ use lockstep_episode::{Episode, Member, Source};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
-/// An agent that runs a part of the cluster.
+/// An agent that runs a shard of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerHost {
     pub name: String,
@@ -33,7 +33,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// `placement` has each member's part.
+    /// `placement` has each member's shard.
     pub fn new(
         episode: Episode,
         hosts: Vec<PeerHost>,
@@ -60,7 +60,7 @@ impl Plan {
         }
     }
 
-    /// Each member's part.
+    /// Each member's shard.
     pub fn placement(&self) -> Vec<u16> {
         self.homes.iter().map(|home| if let Home::On { part } = home { *part as u16 } else { self.part }).collect()
     }

@@ -1,7 +1,7 @@
 //! Whether a world from a snapshot keeps the rules that the agent's own code keeps, and relies on.
 //!
 //! One that passes may still be a lie, as a guest's words may be. But it cannot make the agent panic, wait for ever or
-//! write outside the part's folder.
+//! write outside the shard's folder.
 
 use super::{MAX_EVENTS, Member, Power, World};
 use lockstep_episode::{
@@ -15,7 +15,7 @@ pub(super) fn are_valid<'a>(faults: impl IntoIterator<Item = &'a Fault>, members
 }
 
 impl World {
-    /// Its plan must be sound. The error names what is wrong.
+    /// Its plan must be valid. The error names what is wrong.
     pub fn check_possible(&self, now_ns: u64) -> Result<(), &'static str> {
         let Self {
             plan,

@@ -43,7 +43,7 @@ impl World {
         ended
     }
 
-    /// Every part hears that a member's kernel switched itself off at `off_ns`, unless a fault has cut its power since.
+    /// Every shard hears that a member's kernel switched itself off at `off_ns`, unless a fault has cut its power since.
     pub fn went_off(&mut self, member: u16, off_ns: u64, resets: bool, now_ns: u64) -> Option<PowerLoss> {
         self.life(member).is_on_since(off_ns).then(|| self.upset(member, Event::WentOff { resets }, now_ns))?;
         let reboots = self.life(member).is_powered(now_ns);

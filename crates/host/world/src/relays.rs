@@ -4,7 +4,7 @@ use super::World;
 use lockstep_device::ToGuest;
 
 impl World {
-    /// Every part hears of each batch.
+    /// Every shard hears of each batch.
     pub(super) fn pass_to_peer(&mut self, from: u16, to: u16, sent_ns: u64, bytes: &[u8], now_ns: u64) {
         match [from, to].map(|member| self.life(member).is_on_since(sent_ns)) {
             [true, true] => {

@@ -10,7 +10,7 @@ use lockstep_episode::Member;
 const GAP_NS: u64 = 2 * MOST_SKEW_NS;
 
 impl World {
-    /// What one of this part's members is made of now.
+    /// What one of this shard's members is made of now.
     pub fn machine(&self, slot: usize) -> &Member {
         self.spec(slot).machine(self.steps_done(slot))
     }
@@ -44,7 +44,7 @@ impl World {
         self.next_machines_ns().map(|(_, at_ns)| at_ns).fold(NEVER, u64::min)
     }
 
-    /// Switches off the machines whose time is up, and gives this part's slots among them. Each then needs a new guest.
+    /// Switches off the machines whose time is up, and gives this shard's slots among them. Each then needs a new guest.
     pub fn end_due_machines(&mut self, now_ns: u64) -> Vec<usize> {
         let due = Vec::from_iter(self.next_machines_ns().filter(|(_, at_ns)| *at_ns <= now_ns));
         due.iter().for_each(|(member, _)| drop(self.upset(*member, Event::NextMachine, now_ns)));

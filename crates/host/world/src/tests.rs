@@ -22,7 +22,7 @@ fn apply(world: &mut World, action: &Action, source: FaultSource, now_ns: u64) {
     }
 }
 
-/// Does as a part does at a stop, and returns the requests that took effect.
+/// Does as a shard does at a stop, and returns the requests that took effect.
 fn stop(world: &mut World, now_ns: u64, reason: StopReason) -> Vec<StopReason> {
     while let Some(lockstep_episode::Fault { action, .. }) = world.due_fault(now_ns) {
         apply(world, &action, FaultSource::Episode, now_ns);
@@ -233,7 +233,7 @@ fn nothing_changes_while_any_fork_is_under_way() {
     );
 }
 
-/// How a cluster ends whose members are on these parts, if some exit and the stop comes before that is heard of. An exit is
+/// How a cluster ends whose members are on these shards, if some exit and the stop comes before that is heard of. An exit is
 /// a member, a code and a time.
 fn overtaken(
     episode: &Episode,

@@ -48,13 +48,13 @@ impl From<Failure> for Ending {
 pub(super) struct Findings {
     /// Of every member of the cluster.
     successes: Vec<Successes>,
-    /// The earliest that all parts have heard of.
+    /// The earliest that all shards have heard of.
     failure: Option<Failure>,
-    /// The earliest of this part's members. The episode may end before the others hear of it.
+    /// The earliest of this shard's members. The episode may end before the others hear of it.
     own_failure: Option<Failure>,
-    /// When a command of this part's members last failed, and how.
+    /// When a command of this shard's members last failed, and how.
     last_crash: Option<(u64, String)>,
-    /// Why the episode ends with no verdict, as when a caller cancels it.
+    /// Why the episode ends with no verdict, as when a client cancels it.
     pub cut_off: Option<(Cause, String)>,
     /// In an episode with a `duration`, the verdict waits for this as for one more verdict member.
     pub tests_ended_ns: Option<u64>,
@@ -64,7 +64,7 @@ pub(super) struct Findings {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Successes {
     heard_ns: BTreeMap<u32, u64>,
-    /// Only its own part knows of these. The episode may end before the others hear.
+    /// Only its own shard knows of these. The episode may end before the others hear.
     unheard_ns: BTreeMap<u32, u64>,
 }
 
@@ -100,13 +100,13 @@ impl Findings {
         successes.heard_ns.insert(restarts, at_ns);
     }
 
-    /// Returns what the other parts must hear.
+    /// Returns what the other shards must hear.
     pub fn succeeded_here(&mut self, member: u16, restarts: u32, at_ns: u64) -> StopReason {
         self.successes[usize::from(member)].unheard_ns.insert(restarts, at_ns);
         StopReason::Succeeded { member, restarts, at_ns }
     }
 
-    /// Returns whether the other parts must hear of it.
+    /// Returns whether the other shards must hear of it.
     pub fn failed_here(&mut self, failure: &Failure) -> bool {
         if failure.cause != Cause::Assertion {
             self.last_crash = self.last_crash.take().max(Some((failure.at_ns, failure.reason.clone())));
@@ -126,7 +126,7 @@ fn keep_earliest(known: &mut Option<Failure>, failure: &Failure) -> bool {
 }
 
 impl World {
-    /// All parts hear of it at one stop. Its own may not have known of the verdict yet.
+    /// All shards hear of it at one stop. Its own may not have known of the verdict yet.
     pub(super) fn hear_failure(&mut self, failure: &Failure) {
         if self.is_left_behind(failure) || self.waits_only_for_histories(failure.at_ns) {
             self.findings.own_failure.take_if(|own| own == failure);
@@ -157,7 +157,7 @@ impl World {
         judges.map(move |(index, _)| (index, command(index)))
     }
 
-    /// When and how this part's members first failed the episode.
+    /// When and how this shard's members first failed the episode.
     pub fn first_failure(&self) -> Option<(u64, String)> {
         self.findings.own_failure.as_ref().map(|failure| (failure.at_ns, failure.reason.clone()))
     }
@@ -177,7 +177,7 @@ impl World {
             .filter(|(at_ns, _)| *at_ns <= now_ns)
     }
 
-    /// Those that all parts have heard of, and the others that came before a time.
+    /// Those that all shards have heard of, and the others that came before a time.
     fn successes(&self, member: u16, unheard_before_ns: u64) -> Vec<Success> {
         let Successes { heard_ns, unheard_ns } = &self.findings.successes[usize::from(member)];
         let unheard = unheard_ns.iter().filter(|(_, at_ns)| **at_ns < unheard_before_ns);
@@ -186,12 +186,12 @@ impl World {
         heard_ns.iter().chain(unheard).map(success).collect()
     }
 
-    /// When the checks had all passed, once every part knows that.
+    /// When the checks had all passed, once every shard knows that.
     pub(super) fn verdict_ns(&self) -> Option<u64> {
         self.done_ns(0)
     }
 
-    /// When every verdict member first stood exited with 0, by all news and by this part's own exits before a time.
+    /// When every verdict member first stood exited with 0, by all news and by this shard's own exits before a time.
     fn done_ns(&self, unheard_before_ns: u64) -> Option<u64> {
         let judges = self.judges().map(|(index, _)| self.successes(index, unheard_before_ns));
         pending::done_ns(&Vec::from_iter(judges.chain(self.successes_of_tests())))
@@ -206,7 +206,7 @@ impl World {
         self.judges().any(|(_, command)| command == Command::Killed)
     }
 
-    /// How the episode ends at this stop, if it does. All parts agree on that.
+    /// How the episode ends at this stop, if it does. All shards agree on that.
     pub fn ending(&self, now_ns: u64) -> Option<Ending> {
         let (episode, Findings { failure, cut_off, .. }) = (&self.plan.episode, &self.findings);
         let open = self.judges().find_map(|(index, command)| {
@@ -253,7 +253,7 @@ impl World {
         Ending::new(Cause::Limit, reason, judge)
     }
 
-    /// What this part adds to an ending that all have agreed on, unless nothing can change it.
+    /// What this shard adds to an ending that all have agreed on, unless nothing can change it.
     ///
     /// Exits and failures may have come just before the stop. A failure counts unless the last verdict member was done by
     /// then. And whatever could not be checked, or did not happen, is no pass.
@@ -301,7 +301,7 @@ impl World {
         Some(Pending { successes, claims, evidence: self.evidence() })
     }
 
-    /// How the episode ends by all that this part knows. Joining the parts' records has the last word.
+    /// How the episode ends by all that this shard knows. Joining the shards' records has the last word.
     pub fn settle(&self, ending: Ending) -> Ending {
         let Some(pending) = self.pending(&ending) else { return ending };
         pending.claim(self.done_ns(self.plan.episode.limit_ns)).into()

@@ -1,4 +1,4 @@
-//! The planned faults that are left out: all in a quiet spell, and drawn or optional ones that would spoil something else.
+//! The planned faults that are left out: all in a quiet spell, and random or optional ones that would spoil something else.
 
 use super::{
     World,
@@ -9,7 +9,7 @@ use lockstep_episode::{Action, Fault};
 use std::collections::BTreeSet;
 
 impl World {
-    /// Takes in a planned fault, and says whether it is left out. Its undoing is then left out too.
+    /// Takes in a planned fault, and says whether it is left out. Its recovery action is then left out too.
     pub fn leaves_out(&mut self, fault @ Fault { action, .. }: &Fault) -> bool {
         let latency_ns = self.plan.episode.latency_ns;
         if fault.by_caller {
@@ -30,7 +30,8 @@ impl World {
         true
     }
 
-    /// The file undoes its faults, and draws undo theirs. The file's undoing also ends what a guest or a caller has in force.
+    /// The file undoes its faults, and sweeps undo theirs. The file's recovery action also ends what a guest or a
+    /// client has in force.
     fn undoes_only_void(&mut self, Fault { action, drawn, .. }: &Fault) -> bool {
         let latency_ns = self.plan.episode.latency_ns;
         let undoes = |earlier: &Action| action.undoes(earlier, latency_ns);
@@ -38,7 +39,7 @@ impl World {
             && (*drawn || !self.faults_in_force().any(|(earlier, (_, by))| by.asks() && undoes(earlier)))
     }
 
-    /// A drawn shutdown or reboot is in force until its member is off, which no draw can foresee.
+    /// A random shutdown or reboot is in force until its member is off, which no sweep can foresee.
     fn why_no_room(&self, fault: &Fault) -> Option<&'static str> {
         let overlap = fault.overlap.filter(|_| self.lives.iter().any(|life| life.shutdown().is_some()))?;
         let shutdowns = self.lives.iter().filter_map(Life::shutdown).map(|(_, origin)| origin);
@@ -51,7 +52,8 @@ impl World {
 }
 
 impl Life {
-    /// No drawn fault ends what somebody else has in force, nor does an optional undoing end a stop that was asked for.
+    /// No random fault ends what somebody else has in force, nor does an optional recovery action end a stop that was
+    /// asked for.
     fn why_it_yields(&self, Fault { action, optional, drawn, .. }: &Fault) -> Option<&'static str> {
         let mut planned = self.stops().iter().filter(|stop| stop.authors.iter().any(|by| !by.asks()));
         if let Some(undone) = planned.find(|stop| action.undoes(&stop.action, 0)).filter(|_| *optional) {

@@ -5,7 +5,7 @@ metadata:
   name: {{ $name }}
   annotations: {{ toJson .Values.controller.serviceAccountAnnotations }}
 ---
-# For callers.
+# For clients.
 apiVersion: v1
 kind: Service
 metadata:

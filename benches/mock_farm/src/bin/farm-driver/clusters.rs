@@ -1,4 +1,4 @@
-//! No cluster lives twice or goes back. A caller's either goes on, or fails for a cause and leaves no part.
+//! No cluster lives twice or goes back. A client's either goes on, or fails for a cause and leaves no part.
 
 use crate::{ROUND, eventually};
 use lockstep_api::{ClusterId, ClusterState, Host, StartRequest};
@@ -17,7 +17,7 @@ pub fn episode(spread: u16) -> Episode {
     Episode { spread: Some(spread), ..Episode::new("e", (0..spread).map(member).collect()) }
 }
 
-/// A caller's clusters, with the number of each one's parts.
+/// A client's clusters, with the number of each one's shards.
 pub async fn start(client: &Client) -> Vec<(ClusterId, u16)> {
     let mut started = Vec::new();
     for spread in [1, 1, 2] {
@@ -33,7 +33,7 @@ pub async fn start(client: &Client) -> Vec<(ClusterId, u16)> {
 pub struct Clusters {
     /// The host that took each.
     steps: Mutex<HashMap<Step, String>>,
-    /// The parts that have lately taken one.
+    /// The shards that have lately taken one.
     lively: Mutex<BTreeSet<(ClusterId, u16)>>,
 }
 

@@ -161,7 +161,7 @@ struct Plan {
     retry: Option<RetrySettings>,
 }
 
-/// The signs are read anew: a run notes too few lines, and an earlier version read them by other rules.
+/// The feedback signals are read anew: a run notes too few lines, and an earlier version read them by other rules.
 fn settings(folder: &ResultFolder, mut record: Record, runs: Option<u32>) -> Result<RetrySettings> {
     signs::read_all(folder.path(), &mut record, signs::Focus::Faults).map_err(Failure::bad_path(folder.path()))?;
     Ok(RetrySettings { record, failure: folder.found_failure(), runs, plan: folder.plan()? })

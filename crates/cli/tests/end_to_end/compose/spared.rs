@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// By the number of its service, what became of each fault that is owed.
+/// By the number of its service, what became of each fault that is required.
 type Lacks = BTreeMap<usize, String>;
 
 struct Drawn {

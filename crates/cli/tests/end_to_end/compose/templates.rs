@@ -5,7 +5,7 @@ use crate::support::{REPEATABLE, Scratch, repository};
 use serde_json::json;
 use std::collections::BTreeSet;
 
-/// A `db`, and a `client` with these commands, which is spared all faults.
+/// A `db`, and a `client` with these commands, which is exempt from all faults.
 fn with_commands(commands: &[(&str, &str)]) -> Scratch {
     let scratch = Scratch::new();
     commands

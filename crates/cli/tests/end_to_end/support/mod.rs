@@ -81,7 +81,7 @@ impl Scratch {
         self
     }
 
-    /// Where the agent with this data folder keeps its parts of clusters, each under the cluster's id.
+    /// Where the agent with this data folder keeps its shards of clusters, each under the cluster's id.
     pub fn parts_folder(&self, agent_data: &str) -> PathBuf {
         self.path(agent_data).join("work/clusters")
     }

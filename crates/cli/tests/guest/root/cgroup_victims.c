@@ -1,4 +1,4 @@
-// Drawn programs, in which workers take private memory, shared memory and a tmpfs's in turn. Those that are killed must be
+// Random programs, in which workers take private memory, shared memory and a tmpfs's in turn. Those that are killed must be
 // the ones that a model kills, which charges page by page.
 //
 // The arguments are how many programs to draw, and `member` if the limit is the member's own and not a group's.

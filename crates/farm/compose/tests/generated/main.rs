@@ -1,4 +1,4 @@
-//! Drawn projects give the members that `docker-compose config` describes. None of its answer passes through our reader.
+//! Random projects give the members that `docker-compose config` describes. None of its answer passes through our reader.
 
 mod projects;
 

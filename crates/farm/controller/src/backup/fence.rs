@@ -100,7 +100,7 @@ impl<'a> Fence<'a> {
                 writes.push(restoring(false).begin());
                 lifting.push(Halt::of(&state)?.map_or_else(Halt::end, |halt| halt.begin()));
             }
-            // The store may have gone back to within a restore that has ended.
+            // The store may have been rolled back to within a restore that has ended.
             let latest = lacking.iter().map(|seen| seen.epoch).fold(state.position().epoch, u64::max);
             if state.records.get::<u64>(NEXT_EPOCH)?.is_none_or(|number| number <= latest) {
                 let epoch = epoch_after(backup.iter().map(|(state, _)| *state).chain([&state]), &lacking)?;

@@ -29,7 +29,7 @@ struct Kept<'a> {
     is_intact: bool,
 }
 
-/// Fails unless an object is as it was backed up, and copies it if there is a place for that.
+/// Fails unless an object is as it was backed up, and copies it if there is a location for that.
 async fn read<'a>(
     from: &Objects,
     name: &'a str,

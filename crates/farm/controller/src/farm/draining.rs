@@ -65,7 +65,7 @@ impl Leader {
         !occupied.is_empty()
     }
 
-    /// Callers' clusters go first, since they cannot run again, and then those that have run longest.
+    /// Clients' clusters go first, since they cannot run again, and then those that have run longest.
     fn start_moves(self: &Arc<Self>, farm: &mut Farm, hosts: &[String]) {
         if farm.plan.unplaced_part.take().is_some() {
             self.replan.notify_one();
@@ -196,7 +196,7 @@ impl Farm {
         }
     }
 
-    /// An agent for each part, if any can leave a drained host. The others stay, and the nearest deadline chooses first.
+    /// An agent for each shard, if any can leave a drained host. The others stay, and the nearest deadline chooses first.
     fn choose_agents(&mut self, id: ClusterId) -> Option<Vec<Agent>> {
         let Self { clusters, hosts, plan, .. } = self;
         let (cluster, record_of) = (&clusters[&id], |part: &Part| &hosts[&part.host].record);

@@ -48,7 +48,7 @@ pub struct Leader {
     pub(super) joined: Notify,
     /// Told when a drain begins, or a move ends.
     pub(super) may_move: Notify,
-    /// Callers that wait for an agent to open a stream, by its number.
+    /// Clients that wait for an agent to open a stream, by its number.
     pub streams: Mutex<HashMap<u64, oneshot::Sender<WebSocket>>>,
     pub swarms: Mutex<Swarms>,
     pub(super) tokens: Mutex<Tokens>,

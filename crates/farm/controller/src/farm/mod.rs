@@ -1,7 +1,7 @@
 //! The farm as its leader sees it.
 //!
 //! All state is behind one lock, which is never held across a wait. A change is made in memory and queued for the store
-//! in one step. Agents act on it at once, since a later leader removes whatever the store does not know of. Callers are
+//! in one step. Agents act on it at once, since a later leader removes whatever the store does not know of. Clients are
 //! told only once it is durable: every reply waits for the changes that were queued before it.
 //!
 //! Each of these uses only those before it: [`state`]; [`leader`]; calling, reading and discarding a cluster; [`batches`];
@@ -16,7 +16,7 @@
 //! | adding them up | [`Failures`] |
 //! | storing searches | [`Searches`] |
 //! | moving episodes from the queue to hosts | [`placing`] |
-//! | callers' own clusters | [`Steering`] |
+//! | clients' own clusters | [`Steering`] |
 //! | reading a cluster | [`Inspector`] |
 //! | moving clusters off drained hosts | [`draining`] |
 //! | moving them off starved hosts | [`stragglers`] |

@@ -1,4 +1,4 @@
-//! Making a caller's change, unless it has been [overtaken](super::orders).
+//! Making a client's change, unless it has been [overtaken](super::orders).
 
 use super::{
     leader::Leader,
@@ -22,7 +22,7 @@ impl Leader {
         Ok(SENT.scope(sent, work).await)
     }
 
-    /// What all tries of the present request have in common, if its caller numbers them.
+    /// What all tries of the present request have in common, if its client numbers them.
     pub(super) fn present_order() -> Option<u64> {
         Some(SENT.try_get().ok()?.as_try?.id)
     }

@@ -1,8 +1,8 @@
 //! Refuses an order that comes late.
 //!
-//! A `pause` that a stalled controller or a proxy passes on after its caller has given up would undo that caller's next
+//! A `pause` that a stalled controller or a proxy passes on after its client has given up would undo that client's next
 //! `resume`. So a request may name a [`Moment`] from before it was sent, and counts only if its subject has had no order
-//! since. A caller that is still there asks again. It may also number its tries, of which a leader obeys only the latest.
+//! since. A client that is still there asks again. It may also number its tries, of which a leader obeys only the latest.
 //! No other leader takes a moment, so only the tries of orders that name none are stored.
 
 use crate::{

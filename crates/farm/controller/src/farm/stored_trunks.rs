@@ -1,4 +1,5 @@
-//! The farm's [catalog](lockstep_api::catalog) of stored trunks. Agents write and read the snapshots, and the leader deletes them.
+//! The farm's [catalog](lockstep_api::catalog) of stored base runs. Agents write and read the snapshots, and the leader
+//! deletes them.
 
 use super::{date, leader::Leader};
 use crate::store::Write;

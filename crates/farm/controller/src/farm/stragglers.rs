@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 const GAP: Duration = Duration::from_millis(200);
 
-/// A spread cluster's parts cannot leave one by one without stopping all, and a paused trunk needs no core.
+/// A spread cluster's shards cannot leave one by one without stopping all, and a paused base run needs no core.
 fn is_straggling(cluster: &Cluster) -> bool {
     cluster.batch().is_some() && cluster.parts.len() == 1 && !cluster.is_paused() && cluster.may_try_to_move()
 }

@@ -1,4 +1,4 @@
-//! Streams from the parts of a live cluster.
+//! Streams from the shards of a live cluster.
 
 use super::{clusters::inspector::Inspector, leader::Leader};
 use axum::extract::ws::{Message, WebSocket};
@@ -16,10 +16,10 @@ use std::{
 use tempfile::TempDir;
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 
-/// Turns at unpacking output for callers. Each lasts as long as the store or an agent takes, whatever its caller does.
+/// Turns at unpacking output for clients. Each lasts as long as the store or an agent takes, whatever its client does.
 pub(super) static UNPACKINGS: Semaphore = Semaphore::const_new(32);
 
-/// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
+/// Has a shard's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
 async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
     let team = leader.farm().team_of(id).unwrap_or_default();
     Inspector::of(leader)
@@ -27,7 +27,7 @@ async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) 
         .await
 }
 
-/// The same, for the part that `call` reaches.
+/// The same, for the shard that `call` reaches.
 pub(super) async fn open_by<F: Future<Output = Result<Answer>>>(
     leader: &Leader,
     team: Team,
@@ -41,7 +41,7 @@ pub(super) async fn open_by<F: Future<Output = Result<Answer>>>(
     tokio::time::timeout(SILENCE, socket).await.map_err(broken)?.map_err(broken)
 }
 
-/// The same, for the part that has this member.
+/// The same, for the shard that has this member.
 pub async fn open_in_member(
     leader: &Arc<Leader>,
     id: ClusterId,
@@ -70,7 +70,7 @@ pub fn bytes_of(socket: WebSocket) -> ByteStream {
     chunks.fuse().boxed()
 }
 
-/// The streams of a cluster's first `most` parts, or `None` once the object store has its output.
+/// The streams of a cluster's first `most` shards, or `None` once the object store has its output.
 pub async fn from_agents(
     leader: &Arc<Leader>,
     id: ClusterId,
@@ -82,7 +82,7 @@ pub async fn from_agents(
     match try_join_all((0..parts.min(most)).map(|part| open(leader, id, part, target.clone()))).await {
         Ok(sockets) => Ok(Some(sockets.into_iter().map(bytes_of).collect())),
         Err(_) if Inspector::of(leader).parts(id).is_none() => Ok(None),
-        // Only a recording has other conflicts than its part's end.
+        // Only a recording has other conflicts than its shard's end.
         Err(error) if error.kind == ErrorKind::Conflict && !matches!(target, Target::Recording) => {
             Inspector::of(leader).await_storing(id).await.map(|()| None)
         }

@@ -29,7 +29,7 @@ impl Leader {
         self.controller.config.retention.max(LEAST_FILE_AGE)
     }
 
-    /// Whether a file is stored, and will still be when its caller submits. An old one is uploaded again.
+    /// Whether a file is stored, and will still be when its client submits. An old one is uploaded again.
     pub async fn has_lasting_file(&self, digest: &str) -> Result<bool> {
         let date_s = self.objects().intact_file_date_s(digest).await?;
         Ok(date_s.is_some_and(|date_s| date_s >= ago(self.file_life() / 2)))
@@ -152,7 +152,7 @@ impl<'a> Sweeper<'a> {
             let batches =
                 farm.batches.iter().filter(|(_, batch)| batch.record.removed || is_old(batch.record.ended_at_s));
             let batches = Vec::from_iter(batches.map(|(id, _)| id.clone()));
-            // One is not found if a caller has removed it already.
+            // One is not found if a client has removed it already.
             batches.iter().for_each(|id| drop(Batches::of(leader).hide(farm, id)));
             let clusters = farm.ended.iter().filter(|(_, date_s)| is_old(Some(**date_s)));
             (batches, clusters.map(|(id, _)| *id).collect())
@@ -181,7 +181,7 @@ impl<'a> Sweeper<'a> {
                 // It may have been stored again since it was listed.
                 match leader.objects().file_date_s(digest).await? {
                     Some(date_s) if dates_s.contains(&date_s) => {
-                        // A later leader's caller may have stored it again while this one was paused.
+                        // A later leader's client may have stored it again while this one was paused.
                         leader.journal.still_leads().await?;
                         leader.forget_holders(digest);
                         leader.objects().delete_file(&leader.journal.lease(), digest).await
@@ -208,7 +208,7 @@ impl<'a> Sweeper<'a> {
     }
 }
 
-/// Removes from some records the batches and clusters that later ones no longer have, and the stored trunks.
+/// Removes from some records the batches and clusters that later ones no longer have, and the stored base runs.
 pub fn drop_deleted(records: &mut Records, later: &Records) -> Result<()> {
     for (id, mut record) in records.all::<BatchRecord>(BATCH_FOLDER)? {
         let same = later.get::<BatchRecord>(&batch_key(&id))?.filter(|it| it.submitted_at_ns == record.submitted_at_ns);

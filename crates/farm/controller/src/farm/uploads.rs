@@ -1,4 +1,5 @@
-//! Which uploads are in use. Those of callers' clusters that have ended stay as long as the results, which need them for a replay.
+//! Which uploads are in use. Those of clients' clusters that have ended stay as long as the results, which need them
+//! for a replay.
 
 use super::{
     leader::Leader,

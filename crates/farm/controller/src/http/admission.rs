@@ -66,7 +66,7 @@ impl Admission {
     }
 }
 
-/// Whether a request's reply is mostly a wait, of which a sound team may have thousands.
+/// Whether a request's reply is mostly a wait, of which a well-behaved team may have thousands.
 pub fn is_following(request: &Request) -> bool {
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
     let follows = request.uri().query().is_some_and(|query| query.split('&').any(|field| field == "follow=true"));

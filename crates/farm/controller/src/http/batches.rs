@@ -40,11 +40,11 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(list_batches))
 }
 
-/// The farm's key for the batch in a request's path, if that is the caller's to use.
+/// The farm's key for the batch in a request's path, if that is the client's to use.
 #[derive(IntoParams)]
 #[into_params(names("id"), parameter_in = Path)]
 pub struct BatchKey(
-    /// Chosen by the caller. Another team's is `NAME@TEAM`.
+    /// Chosen by the client. Another team's is `NAME@TEAM`.
     #[param(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}(@[A-Za-z0-9][A-Za-z0-9._-]{0,99})?$")]
     pub String,
 );
@@ -247,7 +247,7 @@ fn check_stamp(leader: &Arc<Leader>, id: &str, stamp: u64) -> Result<()> {
     }
 }
 
-/// Tells callers which batch of its name they have reached, and refuses those that ask for an earlier one.
+/// Tells clients which batch of its name they have reached, and refuses those that ask for an earlier one.
 async fn tell_apart(
     Extension(leader): Leading,
     BatchKey(key): BatchKey,

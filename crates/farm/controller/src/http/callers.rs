@@ -1,4 +1,4 @@
-//! Notices callers whose machines have vanished.
+//! Notices clients whose machines have vanished.
 
 use super::{
     Failure, Reply,
@@ -35,7 +35,7 @@ const LONGEST_PROBE_WAIT: u64 = 600;
 
 static LIFELINES: parking_lot::Mutex<BTreeMap<u64, Weak<Lifeline>>> = parking_lot::Mutex::new(BTreeMap::new());
 
-/// A caller's idle connection, which keep-alive goes on probing while its other connections' windows are shut.
+/// A client's idle connection, which keep-alive goes on probing while its other connections' windows are shut.
 struct Lifeline {
     id: u64,
     /// Of the latest connection. There is none until one has come here: a balancer may send it to another controller.
@@ -52,7 +52,7 @@ impl Lifeline {
         })
     }
 
-    /// A proxy may close or reset it at any time, which says nothing of the caller.
+    /// A proxy may close or reset it at any time, which says nothing of the client.
     fn fell_silent(&self) -> bool {
         self.peer.lock().as_ref().is_some_and(Peer::fell_silent)
     }

@@ -1,4 +1,4 @@
-//! A caller's WebSocket to a command or a port in a member. While it is open, it holds the cluster.
+//! A client's WebSocket to a command or a port in a member. While it is open, it holds the cluster.
 
 use super::{Failure, Leading, Reply, agents::lean, callers::Caller, clusters::Id};
 use crate::farm::{
@@ -134,7 +134,7 @@ async fn connect_to_port(
     Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, Kind::Port { half_close: query.half_close })))
 }
 
-/// What a socket leads to, and which messages its caller has asked for.
+/// What a socket leads to, and which messages its client has asked for.
 #[derive(Clone, Copy)]
 enum Kind {
     Command { exit_first: bool },
@@ -154,7 +154,7 @@ impl Kind {
     }
 }
 
-/// Joins a caller's WebSocket to a member's, until the caller has gone or its token is revoked.
+/// Joins a client's WebSocket to a member's, until the client has gone or its token is revoked.
 async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, kind: Kind) {
     let ((mut to_caller, mut from_caller), (mut to_agent, from_agent)) = (caller.split(), agent.split());
     let is_backed_up = AtomicBool::new(false);
@@ -175,7 +175,7 @@ async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, kind: Kind) {
         while let Some(frame) = frames.next().await {
             match frame {
                 Some(frame) => to_caller.send(Message::Binary(frame.encode())).await?,
-                // The caller's going waits behind its input, and so only a write can show it.
+                // The client's going waits behind its input, and so only a write can show it.
                 None if is_backed_up.load(Relaxed) => to_caller.send(Message::Ping(Bytes::new())).await?,
                 None => {}
             }
@@ -188,7 +188,7 @@ async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, kind: Kind) {
         loop {
             let message = match messages.next().await {
                 Some(Some(Ok(message @ Message::Binary(_)))) => message,
-                // A connection that is closed in order ends, and one whose caller is cut off is reset.
+                // A connection that is closed in order ends, and one whose client is cut off is reset.
                 Some(Some(Ok(Message::Close(_)))) if matches!(kind, Kind::Port { .. }) => {
                     Message::Binary(Frame::InputEnd.encode())
                 }
@@ -207,7 +207,7 @@ async fn splice(caller: WebSocket, peer: Caller, agent: WebSocket, kind: Kind) {
         _ = &mut vanished => return,
     }
     drop(to_agent);
-    // Closing while the caller still sends would reset the connection, and lose the output that it has yet to read.
+    // Closing while the client still sends would reset the connection, and lose the output that it has yet to read.
     tokio::select! {
         () = async { while let Some(Ok(_)) = from_caller.next().await {} } => {}
         _ = vanished => {}

@@ -45,7 +45,7 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(claim_clusters))
 }
 
-/// The cluster in a request's path, unless it has been removed or is not the caller's to use.
+/// The cluster in a request's path, unless it has been removed or is not the client's to use.
 #[derive(IntoParams)]
 #[into_params(names("id"), parameter_in = Path)]
 pub struct Id(#[param(value_type = String, pattern = "^[0-9a-f]{16}$")] pub ClusterId);
@@ -100,7 +100,7 @@ async fn start_cluster(
     Ok((if has_settled { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(cluster)))
 }
 
-/// List the clusters on hosts, and callers' clusters that have ended
+/// List the clusters on hosts, and clients' clusters that have ended
 #[utoipa::path(get, path = "/v1/clusters", responses((status = 200, body = Vec<Cluster>), Failure))]
 async fn list_clusters(Extension(leader): Leading, Extension(who): Asking) -> Reply<Response> {
     // Their reports may not fit in memory together, so they are sorted in a file.

@@ -1,4 +1,4 @@
-//! Hosts, as callers see them.
+//! Hosts, as clients see them.
 
 use super::{Failure, Leading, Reply, proxy::FORWARDED};
 use crate::farm::{Hosts, Moment};
@@ -28,7 +28,7 @@ struct HostQuery {
 
 /// Whether the controller that was asked leads
 ///
-/// The leader answers, so any answer shows that requests get through. A caller that knows several controllers asks all.
+/// The leader answers, so any answer shows that requests get through. A client that knows several controllers asks all.
 #[utoipa::path(get, path = "/v1/ping", responses((status = 200, body = bool, content_type = "application/json"), Failure))]
 async fn ping(Extension(leader): Leading, headers: HeaderMap) -> impl IntoResponse {
     let Moment { term, orders } = leader.moment();

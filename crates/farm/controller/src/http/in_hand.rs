@@ -1,6 +1,6 @@
-//! The requests that a controller is serving or passing on, for callers that wait long.
+//! The requests that a controller is serving or passing on, for clients that wait long.
 //!
-//! Behind a balancer, a new connection may reach a sound controller while an older one leads to a stalled one. So a caller
+//! Behind a balancer, a new connection may reach a healthy controller while an older one leads to a stalled one. So a client
 //! asks not whether the farm is alive, but whether it has that very request.
 
 use super::{Reply, callers::Caller, leader_changed, proxy};

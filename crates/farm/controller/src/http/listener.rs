@@ -22,7 +22,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
-/// A caller whose machine vanished is noticed after a few of these, and its `exec` stops holding the cluster.
+/// A client whose machine vanished is noticed after a few of these, and its `exec` stops holding the cluster.
 pub const PROBE_GAP: Duration = Duration::from_secs(2);
 pub const MOST_PROBES: u32 = 5;
 

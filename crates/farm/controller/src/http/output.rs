@@ -1,4 +1,4 @@
-//! Streams into and out of a cluster. A live part's come from its agent, and an ended cluster's from the object store.
+//! Streams into and out of a cluster. A live shard's come from its agent, and an ended cluster's from the object store.
 
 use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, cut_by, leader_changed, streamed, transfers::Routes};
 use crate::{
@@ -134,7 +134,7 @@ pub async fn open_logs(
                     Ok(log.inspect(move |_| _ = &folder))
                 })))
             });
-            // Only a reply that has not begun can say why it fails, but a slow store may outlast its caller's patience.
+            // Only a reply that has not begun can say why it fails, but a slow store may outlast its client's patience.
             let lines = match tokio::time::timeout(10 * HEARTBEAT, &mut unpacking).await {
                 Ok(lines) => lines?,
                 Err(_) => stream::once(async { io::Result::Ok(unpacking.await?) }).try_flatten().boxed(),

@@ -33,7 +33,7 @@ const PARCEL_SILENCE: Duration = SILENCE.saturating_mul(5);
 
 /// Each open link's, by the number that its agent was told.
 static DESKS: Mutex<BTreeMap<u64, Arc<Desk>>> = Mutex::new(BTreeMap::new());
-/// One cluster's parts share their room, or two clusters could each wait for the other's.
+/// One cluster's shards share their room, or two clusters could each wait for the other's.
 static ENDING: Mutex<BTreeMap<ClusterId, SharedRoom>> = Mutex::new(BTreeMap::new());
 
 type SharedRoom = Shared<BoxFuture<'static, Arc<Room>>>;

@@ -1,4 +1,4 @@
-//! `/readyz`: whether this controller can serve a caller now.
+//! `/readyz`: whether this controller can serve a client now.
 
 use super::proxy::FORWARDED;
 use crate::{Controller, Role};

@@ -133,11 +133,11 @@ pub async fn serve(who: Principal, need: Need, mut request: Request, next: Next)
     Ok(cut_by(revoked, why, response))
 }
 
-/// Answers within what a team may have open. Agents' own requests never wait for callers', and nor do owners' renewals.
+/// Answers within what a team may have open. Agents' own requests never wait for clients', and nor do owners' renewals.
 async fn admit(team: &Team, mut request: Request, next: Next) -> Response {
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
     let is_upload = matches!(route, "/v1/files/{digest}" | "/v1/snapshots");
-    // Agents have the farm's token, and fetch uploads as callers do.
+    // Agents have the farm's token, and fetch uploads as clients do.
     let is_fetch = team.is_operator() && request.method() == Method::GET && route == "/v1/files/{digest}";
     if agents::is_theirs(request.uri()) || is_fetch || route == "/v1/owners/{name}" {
         return next.run(request).await;

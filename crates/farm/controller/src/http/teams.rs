@@ -45,7 +45,7 @@ async fn revoke_token(Extension(leader): Leading, Path(id): Path<String>) -> Rep
     Ok(Json(leader.revoke_token(&id)?))
 }
 
-/// List the teams that the caller can see, with their shares and their use
+/// List the teams that the client can see, with their shares and their use
 #[utoipa::path(get, path = "/v1/teams", responses((status = 200, body = Vec<TeamStatus>), Failure))]
 async fn list_teams(Extension(leader): Leading, Extension(who): Asking) -> Json<Vec<TeamStatus>> {
     Json(leader.teams().into_iter().filter(|team| who.sees(&team.name)).collect())

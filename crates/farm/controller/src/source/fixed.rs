@@ -13,7 +13,7 @@ use std::{
 /// Jobs count through the submission's episodes, repeat by repeat.
 pub struct Fixed {
     episodes: Vec<Arc<Episode>>,
-    /// For each episode, the branches of each trunk.
+    /// For each episode, the branches of each base run.
     trunks: Vec<BTreeMap<u16, Vec<u32>>>,
     /// For each episode, how many slots of a repeat come before its own. The last is all of them.
     offsets: Vec<u32>,
@@ -22,16 +22,16 @@ pub struct Fixed {
     seed: u64,
     date_ns: u64,
     keeping: Keeping,
-    /// Every trunk boots, even where a kept one would serve.
+    /// Every base run boots, even where a cached one would serve.
     fresh: bool,
-    /// The episodes in the order in which they start, and for each episode its place in that.
+    /// The episodes in the order in which they start, and for each episode its position in that.
     shares: Vec<Share>,
     ranks: Vec<u32>,
     /// The slots that have a verdict or are left out, by [`Fixed::number`].
     done: RoaringBitmap,
     /// For the roots that are run again, the seeds that they had.
     seeds: HashMap<Slot, u64>,
-    /// The first rank and trunk that have not been given.
+    /// The first rank and base run that have not been given.
     cursor: (u32, u32),
     resumed: HashSet<Slot>,
     /// How many slots have been given and not heard of.
@@ -71,7 +71,8 @@ impl Fixed {
         fixed
     }
 
-    /// Leaves out all other slots, if any is named. Each keeps its number, from which its seed and its verdict's place follow.
+    /// Leaves out all other slots, if any is named. Each keeps its number, from which its seed and its verdict's
+    /// position follow.
     pub fn only(mut self, reruns: &[Rerun]) -> Self {
         if reruns.is_empty() {
             return self;
@@ -115,7 +116,7 @@ impl Fixed {
         self.shares.iter().zip(0..).for_each(|(share, rank)| self.ranks[share.file] = rank);
     }
 
-    /// A job's repeat, and its place in the submission.
+    /// A job's repeat, and its position in the submission.
     fn split(&self, job: u32) -> (u32, usize) {
         (job / self.episodes.len() as u32, job as usize % self.episodes.len())
     }

@@ -18,14 +18,14 @@ use std::{
     sync::Arc,
 };
 
-/// One episode of a batch, or one trunk.
+/// One episode of a batch, or one base run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Slot {
     /// The source's own number for an episode.
     pub job: u32,
     #[serde(default)]
     pub trunk: u16,
-    /// `None` for an episode that has branches means their trunk.
+    /// `None` for an episode that has branches means their base run.
     pub branch: Option<u32>,
 }
 
@@ -35,7 +35,7 @@ impl Slot {
             .map_or_else(|| episode.name.clone(), |branch| episode.branch_name(&episode.branches[branch as usize]))
     }
 
-    /// The slot that boots: this one, or its trunk.
+    /// The slot that boots: this one, or its base run.
     pub fn root(self) -> Self {
         Self { branch: None, ..self }
     }
@@ -74,7 +74,7 @@ pub fn uses_of_trunk(points: &[SharedPoint], branches: usize) -> u32 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Keep {
     Nothing,
-    /// Its results, under a verdict for callers to read.
+    /// Its results, under a verdict for clients to read.
     Verdict,
     /// Its results, until a [`Snapshot`] releases them.
     Run,
@@ -131,7 +131,7 @@ pub trait Source: Send {
     /// Whether a later leader can go on with the jobs that are under way. If not, nothing is stored about them.
     fn resumes(&self) -> bool;
 
-    /// Whether a job that starts from another's trunk goes on with its own seed.
+    /// Whether a job that starts from another's base run goes on with its own seed.
     fn gives_own_seeds(&self) -> bool {
         true
     }
@@ -150,7 +150,7 @@ pub trait Source: Send {
         HashMap::new()
     }
 
-    /// For each trunk that can be stored and that several of its jobs may start from, how many runs have yet to.
+    /// For each base run that can be stored and that several of its jobs may start from, how many runs have yet to.
     fn shared_trunks(&self) -> HashMap<PrefixKey, u32> {
         HashMap::new()
     }

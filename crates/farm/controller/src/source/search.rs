@@ -83,7 +83,7 @@ pub struct Searching {
     line: u64,
     past: Vec<(u64, Duration)>,
     search: Search,
-    /// No job starts from a trunk, or leaves one.
+    /// No job starts from a base run, or leaves one.
     fresh: bool,
     /// The stages, or the `fork_at`, at which jobs that follow no recording may start.
     shared: Vec<SharedPoint>,

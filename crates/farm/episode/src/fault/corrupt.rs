@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 const MAX_BITS: u32 = 65_536;
 
-/// Damages files on a member's disk, whether the member is on or off. It flips bits or cuts a file, and not both.
+/// Damages files on a member's disk, whether the member is on or off. It either flips bits or truncates a file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
@@ -28,7 +28,7 @@ pub struct Corrupt {
     pub cut_bytes: u64,
     /// The bits are those from this byte on, in one of the files.
     pub offset: Option<u64>,
-    /// It chooses the places. Without it, the run's seed does.
+    /// It chooses the locations. Without it, the run's seed does.
     pub seed: Option<u32>,
 }
 
@@ -44,7 +44,7 @@ pub struct CorruptTable {
     cut: Option<Size>,
     /// Flip the bits from this byte on, in one of the files. Default: anywhere.
     offset: Option<u64>,
-    /// It chooses the places. Default: the run's seed does.
+    /// It chooses the locations. Default: the run's seed does.
     seed: Option<u32>,
 }
 

@@ -107,7 +107,7 @@ impl Disk {
         Self { member, ..Self::default() }
     }
 
-    /// Which of its conditions are worse than a sound disk's.
+    /// Which of its conditions are worse than a healthy disk's.
     pub(super) fn flaws(&self) -> [bool; 8] {
         let Self { flush_ns, full, fail, read_ns, write_ns, fail_reads, stall, .. } = *self;
         [flush_ns > 0, full, fail > 0.0, read_ns > 0, write_ns > 0, fail_reads > 0.0, stall, self.read_only]

@@ -131,7 +131,7 @@ impl Link {
         }
     }
 
-    /// Which of its conditions are worse than those of a sound link with this latency.
+    /// Which of its conditions are worse than those of a healthy link with this latency.
     pub(super) fn flaws(&self, latency_ns: u64) -> [bool; 6] {
         let Self { loss, jitter_ns, duplicate, bits_per_second, .. } = *self;
         [

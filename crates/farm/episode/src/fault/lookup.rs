@@ -131,7 +131,7 @@ impl Kind for Lookup {
 
     fn drawn_as(&self) -> Option<SweepAction> {
         Some(match self.flaws() {
-            // No sweep draws stale answers, which act only while a name changes. They count among the wrong ones.
+            // No sweep generates stale answers, which act only while a name changes. They count among the wrong ones.
             [_, true, _] | [.., true] => SweepAction::FailLookup,
             _ => SweepAction::SlowLookup,
         })

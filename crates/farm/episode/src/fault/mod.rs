@@ -1,4 +1,4 @@
-//! Resolved faults. Each kind has a module here, with its syntax, its checks, and how it is drawn and undone.
+//! Resolved faults. Each kind has a module here, with its syntax, its checks, and how it is generated and undone.
 
 pub(crate) mod aimed;
 pub(crate) mod clock;
@@ -42,21 +42,21 @@ use serde::{Deserialize, Serialize};
 pub struct Fault {
     pub at_ns: u64,
     pub action: Action,
-    /// The episode can pass though this fault did not act. The undoing of a drawn fault is optional.
+    /// The episode can pass though this fault did not act. The recovery action of a random fault is optional.
     #[serde(default)]
     pub optional: bool,
-    /// A sweep or a search drew it. A run that misses only such faults is untried.
+    /// A sweep or a search generated it. A run that misses only such faults is untried.
     #[serde(default)]
     pub drawn: bool,
-    /// It is left out if this many drawn faults are still in force, as when a shutdown takes long.
+    /// It is left out if this many random faults are still in force, as when a shutdown takes long.
     #[serde(default)]
     pub overlap: Option<u16>,
-    /// A caller asked for it in the run that this replays, so the verdict did not wait for it.
+    /// A client asked for it in the run that this replays, so the verdict did not wait for it.
     #[serde(default)]
     pub by_caller: bool,
 }
 
-/// What a guest or a caller asks for with one line.
+/// What a guest or a client asks for with one line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FaultLine {
     pub actions: Vec<Action>,
@@ -163,7 +163,7 @@ pub(crate) trait Kind {
     /// The action that ends it, if it lasts. `latency_ns` is the episode's.
     fn undoing(&self, latency_ns: u64) -> Option<Action>;
 
-    /// Which of a sweep's actions draws such a fault.
+    /// Which of a sweep's actions generates such a fault.
     fn drawn_as(&self) -> Option<SweepAction>;
 }
 
@@ -190,7 +190,7 @@ impl Fault {
         Self { at_ns, action, optional: false, drawn: false, overlap: None, by_caller: false }
     }
 
-    /// One that a sweep or a search drew.
+    /// One that a sweep or a search generated.
     pub fn drawn(at_ns: u64, action: Action) -> Self {
         Self { drawn: true, ..Self::new(at_ns, action) }
     }
@@ -417,7 +417,7 @@ impl Action {
         }
     }
 
-    /// Whether this action is the undoing of an earlier one. `latency_ns` is the episode's.
+    /// Whether this action is the recovery action of an earlier one. `latency_ns` is the episode's.
     pub fn undoes(&self, earlier: &Self, latency_ns: u64) -> bool {
         match self.powers_on() && (earlier.leaves_off() || matches!(earlier, Self::Crash { .. })) {
             true => self.member() == earlier.member(),

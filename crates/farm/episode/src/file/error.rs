@@ -41,7 +41,7 @@ impl fmt::Display for FileError {
     }
 }
 
-/// A problem before its place has been turned into a line.
+/// A problem before its location has been turned into a line.
 pub struct Problem {
     /// A value or a table. With neither this nor `key`, the whole file is meant.
     span: Option<Range<usize>>,
@@ -84,7 +84,7 @@ impl Problem {
         FileError { path: path.to_owned(), line, excerpt, message: self.message, help }
     }
 
-    /// Finds the key in the text, parsed again, so that the tables need not keep a place for each of their values.
+    /// Finds the key in the text, parsed again, so that the tables need not keep a location for each of their values.
     pub fn key_offset(&self, root: &DeTable) -> Option<usize> {
         let key = self.key?;
         let table = match &self.span {

@@ -238,7 +238,7 @@ fn added_or_removed(action: Action, table: &FaultTable) -> Result<Action, Invali
     }
 }
 
-/// The first table whose faults must happen, and are all ended as they begin. Each fault comes with its table's place.
+/// The first table whose faults must happen, and are all ended as they begin. Each fault comes with its table's location.
 fn first_void(faults: &[(Fault, usize)], latency_ns: u64) -> Option<usize> {
     let (mut in_force, mut is_void) = (InForce::default(), vec![false; faults.len()]);
     for (nth, (fault, _)) in faults.iter().enumerate() {

@@ -28,7 +28,7 @@ pub struct Sources {
     files: Vec<(PathBuf, Range<usize>)>,
 }
 
-/// The files that a text names, each with its place there.
+/// The files that a text names, each with its location there.
 pub fn named_by(text: &str, path: &Path) -> Result<Vec<(PathBuf, Range<usize>)>, Problem> {
     #[derive(Deserialize)]
     struct Head {
@@ -92,7 +92,7 @@ impl Sources {
         read.map_err(|error| advice::explain(&error, &self.text))
     }
 
-    /// The file that has this place, or else the episode's own.
+    /// The file that has this location, or else the episode's own.
     fn file_at(&self, offset: Option<usize>) -> &(PathBuf, Range<usize>) {
         let has_it = |(_, range): &&(_, Range<usize>)| offset.is_none_or(|offset| range.start <= offset);
         self.files.iter().rfind(has_it).expect("the first file starts at 0")

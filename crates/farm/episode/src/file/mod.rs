@@ -254,7 +254,7 @@ fn resolve(
         (Some(ForkAt::SetupComplete), _) => (Some(0), true, None),
         (None, Some(_)) => (Some(0), true, Some(limits::DEFAULT_SETUP_WAIT_NS.min(episode.limit_ns / 4))),
     };
-    // Its length follows from the faults, and drawing those needs only to know that there is one.
+    // Its length follows from the faults, and generating those needs only to know that there is one.
     let has_default_duration = file.compose.is_some() && file.duration.is_none() && !episode.has_verdict();
     episode.duration_ns = file.duration.map(|duration| duration.0).or(has_default_duration.then_some(0));
     // A file that was spelled out has no `fork_at` to go by.

@@ -1,4 +1,4 @@
-//! Reads a sweep's table, and draws its branches.
+//! Reads a sweep's table, and generates its branches.
 
 use super::{
     error::{Locate, Problem},

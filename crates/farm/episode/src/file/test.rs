@@ -83,7 +83,7 @@ impl GivenTest {
     }
 }
 
-/// Among plain members, tests and drawn faults begin where the suite does.
+/// Among plain members, tests and random faults begin where the suite does.
 pub(super) fn default_fork_at(file: &EpisodeFile) -> Option<ForkAt> {
     let test = file.test.as_ref().filter(|test| file.compose.is_none() && (test.each || !file.sweep.is_empty()))?;
     Some(ForkAt::Time(test.start.map_or(0, |start| start.0)))

@@ -5,7 +5,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, de};
 use std::{borrow::Cow, ops::Range};
 
-/// A value with its place in the file.
+/// A value with its location in the file.
 #[derive(Clone, Deserialize)]
 #[serde(transparent)]
 pub struct At<T> {

@@ -144,7 +144,7 @@ impl Action {
 }
 
 impl Episode {
-    /// A valid episode as a file, with every member and drawn fault spelled out.
+    /// A valid episode as a file, with every member and random fault spelled out.
     pub fn to_toml(&self) -> String {
         let (mut keys, names) = (Keys::default(), self.member_names());
         keys.0.push(format!("{HEADING}, in format {}.", self.upgraded_from.unwrap_or(FORMAT_VERSION)));

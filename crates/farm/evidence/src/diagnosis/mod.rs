@@ -1,4 +1,4 @@
-//! What is amiss in a Kubernetes cluster. It does no I/O, and says only what Kubernetes or a node's runtime has recorded.
+//! What is wrong in a Kubernetes cluster. It does no I/O, and says only what Kubernetes or a node's runtime has recorded.
 
 mod pods;
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! What is amiss with pods: by their objects, or with no API server by what their nodes' runtimes have on disk.
+//! What is wrong with pods: by their objects, or with no API server by what their nodes' runtimes have on disk.
 
 use super::{Events, Finding, Kind, condition, counted, full_name, items, text};
 use crate::{Cluster, ContainerLog, cluster::uid_on_node};

@@ -98,7 +98,7 @@ impl Arriving {
     }
 }
 
-/// Unpacks a cluster's output, which is one tar archive after another, one for each part.
+/// Unpacks a cluster's output, which is one tar archive after another, one for each shard.
 pub async fn unpack_output(archives: ByteStream, folder: PathBuf) -> Result<()> {
     tokio::fs::create_dir_all(&folder).await?;
     let (mut archives, mut unpacker) = (Reader::joined(Source::new(archives)), Unpacker::new(&folder, ""));

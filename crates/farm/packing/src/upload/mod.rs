@@ -25,8 +25,8 @@ use tokio_util::io::ReaderStream;
 
 /// The top entry's name. A later form of the archive would use another.
 const ROOT: &str = "v1";
-/// A part of every fingerprint. Change it with what [`write_tree`] writes or a fingerprint vouches for, or the shelf goes
-/// on giving the earlier archives.
+/// A part of every fingerprint. Change it with what [`write_tree`] writes or a fingerprint vouches for, or the local
+/// cache goes on giving the earlier archives.
 const PACKING: &str = "lockstep packing 3";
 const BUFFER_BYTES: usize = 256 << 10;
 /// How a tar archive ends.

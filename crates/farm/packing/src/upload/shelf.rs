@@ -1,4 +1,5 @@
-//! The large archives that a user has packed before, so that no command reads, packs or stores the same files twice.
+//! The local cache (the *shelf* in the code) of large archives that a user has packed before, so that no command reads,
+//! packs or stores the same files twice.
 //!
 //! | path | contents |
 //! |---|---|
@@ -74,7 +75,7 @@ pub fn is_own(found: &fs::Metadata) -> bool {
 }
 
 impl Shelf {
-    /// The shelf in this folder, or one that keeps nothing if the folder cannot be made, or others can write to it.
+    /// The local cache in this folder, or one that keeps nothing if the folder cannot be made, or others can write to it.
     pub fn at(folder: PathBuf) -> Self {
         let make = |name| {
             let made = DirBuilder::new().recursive(true).mode(0o700).create(folder.join(name));

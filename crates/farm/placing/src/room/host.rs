@@ -1,4 +1,4 @@
-//! What one host offers, what its parts use, and whether that leaves room for another.
+//! What one host offers, what its shards use, and whether that leaves room for another.
 
 use crate::{Demand, Resource, Size};
 
@@ -6,7 +6,7 @@ use crate::{Demand, Resource, Size};
 pub const SPARE_CORES: f64 = 0.3;
 /// The share of a machine's memory that is never promised.
 const RESERVED_MEMORY: f64 = 0.1;
-/// A host counts for no more parts in transit than this, so a few whose files or results are stuck hold up no other.
+/// A host counts for no more shards in transit than this, so a few whose files or results are stuck hold up no other.
 const MOST_IN_TRANSIT: usize = 16;
 
 /// An agent, and the machine that it may share with others.
@@ -16,12 +16,12 @@ pub struct Offer {
     pub cores: usize,
     pub memory_bytes: u64,
     pub available_bytes: u64,
-    /// How many descriptors it can spare for parts.
+    /// How many descriptors it can spare for shards.
     pub descriptors: u64,
     pub available_processes: u64,
-    /// The most processes that a part and all its copies may have together.
+    /// The most processes that a shard and all its copies may have together.
     pub group_processes: u64,
-    /// How many parts it is trusted with, after a shortage. At zero it takes no work from the queue, even if it is empty.
+    /// How many shards it is trusted with, after a shortage. At zero it takes no work from the queue, even if it is empty.
     pub most_parts: usize,
     /// It may be given new work.
     pub open: bool,
@@ -44,7 +44,7 @@ impl Offer {
     }
 }
 
-/// What some parts take.
+/// What some shards take.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Tally {
     pub used: Demand,
@@ -71,7 +71,7 @@ impl Tally {
     }
 }
 
-/// What the parts on a host take, or those on a machine.
+/// What the shards on a host take, or those on a machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
     pub(super) now: Tally,
@@ -81,12 +81,12 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// Counts a part. Its memory and processes are only those which the host's own figures do not show yet.
+    /// Counts a shard. Its memory and processes are only those which the host's own figures do not show yet.
     pub fn charge(&mut self, part: Demand) {
         self.now.add(Tally::of(part));
     }
 
-    /// Notes that a part which was charged may never end, as one of a caller's cluster.
+    /// Notes that a shard which was charged may never end, as one of a client's cluster.
     pub fn note_lasting(&mut self, part: Demand) {
         self.lasting.add(Tally::of(part));
     }
@@ -102,7 +102,7 @@ impl Usage {
         self.in_transit = MOST_IN_TRANSIT.min(self.in_transit + 1);
     }
 
-    /// The same parts, on a host whose figures still show these others that have ended.
+    /// The same shards, on a host whose figures still show these others that have ended.
     pub(super) fn once_ended(mut self, others: &Self) -> Self {
         self.now.given_back = others.lasting.given_back;
         self
@@ -114,7 +114,7 @@ impl Usage {
     }
 }
 
-/// Of one host's parts.
+/// Of one host's shards.
 impl<'a> std::iter::Sum<&'a Self> for Usage {
     fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
         let mut sum = Self::default();
@@ -129,7 +129,7 @@ impl<'a> std::iter::Sum<&'a Self> for Usage {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Host {
     pub offer: Offer,
-    /// Its own parts, and those that it has been given in this round.
+    /// Its own shards, and those that it has been given in this round.
     pub own: Usage,
     /// The same for all hosts of its machine.
     pub machine: Usage,
@@ -140,7 +140,7 @@ impl Host {
         self.offer.expected && self.offer.usable_bytes() > size.outgrown_bytes / spread as u64
     }
 
-    /// What other programs and callers' clusters leave of its memory.
+    /// What other programs and clients' clusters leave of its memory.
     pub fn left_bytes(&self) -> u64 {
         self.offer.available_bytes + self.machine.lasting.given_back.memory_bytes
     }
@@ -162,7 +162,7 @@ impl Host {
         part.cores > 0.0 && self.offer.most_parts == 0
     }
 
-    /// What it has too little of for one more part, if anything.
+    /// What it has too little of for one more shard, if anything.
     fn lack(&self, tally: fn(&Usage) -> &Tally, part: Demand, is_branch: bool) -> Option<Resource> {
         let (offer, Tally { used, given_back, .. }) = (&self.offer, tally(&self.machine));
         let for_a_branch = if is_branch { 0 } else { used.branch_bytes.max(part.branch_bytes) };
@@ -196,12 +196,12 @@ impl Host {
         self.lack(|usage| &usage.now, part, false)
     }
 
-    /// An empty machine has room for a part of any size.
+    /// An empty machine has room for a shard of any size.
     pub fn is_roomy(&self, part: Demand) -> bool {
         self.machine.now.parts == 0 || self.has_room(part, false)
     }
 
-    /// What it would still lack for a part when the queue's clusters have ended.
+    /// What it would still lack for a shard when the queue's clusters have ended.
     pub fn lasting_lack(&self, part: Demand) -> Option<Resource> {
         self.lack(|usage| &usage.lasting, part, false).filter(|_| self.machine.lasting.parts > 0)
     }

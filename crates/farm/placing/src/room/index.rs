@@ -15,7 +15,7 @@ pub type Load = (u64, u64, usize);
 const FULL: u64 = 1000;
 
 /// An ephemeral host counts as just full while it has a free core. So such hosts come after the others, and fill one by
-/// one. Only callers' clusters, which need no core to be placed, spread over them.
+/// one. Only clients' clusters, which need no core to be placed, spread over them.
 pub fn load(number: usize, host: &Host) -> Load {
     let share = (host.machine.now.used.cores / host.offer.cores as f64 * FULL as f64) as u64;
     match host.offer.ephemeral {
@@ -35,11 +35,11 @@ pub struct Bounds {
     pub least_usable_bytes: u64,
     pub least_left_bytes: u64,
     pub least_descriptors: u64,
-    /// Some have callers' clusters on their machine.
+    /// Some have clients' clusters on their machine.
     pub has_lasting: bool,
 }
 
-/// A part that does no work is not held back for processes.
+/// A shard that does no work is not held back for processes.
 fn needs(part: Demand) -> [f64; 4] {
     let processes = if part.cores > 0.0 { part.processes } else { 0 };
     [part.cores, part.memory_bytes as f64, part.descriptors() as f64, processes as f64]

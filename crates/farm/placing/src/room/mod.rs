@@ -19,13 +19,13 @@ use host::Host;
 use index::Index;
 use std::collections::{HashMap, HashSet};
 
-/// The most parts that may be starting or handing in their results. Short episodes would otherwise bury the leader.
+/// The most shards that may be starting or handing in their results. Short episodes would otherwise bury the leader.
 pub const MOST_IN_TRANSIT: usize = 2048;
 
 /// When a branch is forked on a host that seems to have no room for it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
-    /// It is no branch, but a part that is moving there already.
+    /// It is no branch, but a shard that is moving there already.
     Always,
     /// Its batch has nothing else at work, so it needs only a core that no earlier claim can use.
     IfCoreIsFree,
@@ -40,7 +40,7 @@ impl Urgency {
     }
 }
 
-/// The part that room is kept for.
+/// The shard that room is kept for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Keeper {
     part: Demand,
@@ -159,7 +159,7 @@ impl Room {
         (self.kept, self.all_kept, self.passable) = Default::default();
     }
 
-    /// How many more such parts a host has the descriptors for.
+    /// How many more such shards a host has the descriptors for.
     pub fn most_parts(&self, host: usize, part: Demand) -> u64 {
         let Host { offer, own, .. } = self.host(host);
         offer.descriptors.saturating_sub(own.now.descriptors) / part.descriptors()
@@ -183,7 +183,7 @@ impl Room {
         self.hosts.iter().filter(|host| host.is_larger((size, spread))).take(spread).count() == spread
     }
 
-    /// What other programs and callers' clusters leave of a host's memory.
+    /// What other programs and clients' clusters leave of a host's memory.
     pub fn left_bytes(&self, host: usize) -> u64 {
         self.host(host).left_bytes()
     }
@@ -202,7 +202,7 @@ impl Room {
         self.keeper(host).is_some() && self.passable.get(&self.hosts[host].offer.machine) != Some(&true)
     }
 
-    /// Whether its room is kept for a cluster that lacks more than a core, and so what paused trunks may hold.
+    /// Whether its room is kept for a cluster that lacks more than a core, and so what paused base runs may hold.
     pub fn is_crowded(&self, number: usize) -> bool {
         let host = self.host(number);
         self.keeper(number).is_some_and(|Keeper { part, is_branch, .. }| host.is_crowded(part, is_branch))
@@ -217,7 +217,8 @@ impl Room {
         self.all_kept = self.all_kept.or(is_all.then_some(keeper));
     }
 
-    /// As [`Self::keep`], for a branch whose trunk's hosts are full. It says whether it did, which needs room to be coming.
+    /// As [`Self::keep`], for a branch whose base run's hosts are full. It says whether it did, which needs room to be
+    /// coming.
     pub fn keep_on(&mut self, hosts: &[usize], demand: Demand) -> bool {
         let part = demand.share(hosts.len());
         let keeps = hosts.iter().any(|host| !self.host(*host).has_room(part, true))
@@ -233,16 +234,16 @@ impl Room {
         self.all_kept.is_some()
     }
 
-    /// Whether a part and its copies may have this many processes. A quarter is left for those that come and go.
+    /// Whether a shard and its copies may have this many processes. A quarter is left for those that come and go.
     pub fn fits_in_group(&self, host: usize, processes: u64) -> bool {
         processes <= self.host(host).offer.group_processes / 4 * 3
     }
 
-    /// Takes room on these very hosts, for a fork, if all of them have it. Paused trunks may be what fills a machine
+    /// Takes room on these very hosts, for a fork, if all of them have it. Paused base runs may be what fills a machine
     /// whose room is kept, and only their own branches can use them up.
     pub fn take_on(&mut self, hosts: &[usize], demand: Demand, urgency: Urgency) -> bool {
         let part = demand.share(hosts.len());
-        // It does not wait for the cores of callers' clusters, which may never end.
+        // It does not wait for the cores of clients' clusters, which may never end.
         let has_core = |host: &Host| {
             host.has_free_core() && part.claimed_cores <= 1 || host.lasting_lack(part) == Some(Resource::Cores)
         };
@@ -260,18 +261,18 @@ impl Room {
         fits
     }
 
-    /// Whether a host is open, and large enough for a part.
+    /// Whether a host is open, and large enough for a shard.
     pub fn suits(&self, host: usize, demand: Demand, (size, spread): (Size, usize)) -> bool {
         let host = self.host(host);
         host.offer.open && host.is_larger((size, spread)) && host.offer.could_hold(demand.share(spread))
     }
 
-    /// Whether a host has room for a part just now, which is not kept for another.
+    /// Whether a host has room for a shard just now, which is not kept for another.
     pub fn takes(&self, host: usize, demand: Demand, shape: (Size, usize)) -> bool {
         !self.is_kept(host) && self.has_room_for(host, demand, shape)
     }
 
-    /// One that has only callers' clusters asks for no room to grow.
+    /// One that has only clients' clusters asks for no room to grow.
     fn has_room_for(&self, host: usize, demand: Demand, (size, spread): (Size, usize)) -> bool {
         let (part, least, own) = (demand.share(spread), demand.least_share(size, spread), self.host(host));
         !own.is_resting(part)

@@ -7,7 +7,7 @@ use super::{Keeper, Room, Usage, host::Host};
 use crate::{Demand, Resource, Size};
 use std::time::Instant;
 
-/// What a host's parts take: those that were there before this time and end by themselves, with callers', and the rest.
+/// What a host's shards take: those that were there before this time and end by themselves, with clients', and the rest.
 pub type Split<'a> = &'a dyn Fn(usize, Instant) -> [Usage; 2];
 
 /// A wait during which others may pass.
@@ -82,7 +82,7 @@ impl Room {
         }
     }
 
-    /// The same for every host that may have room for such a part.
+    /// The same for every host that may have room for such a shard.
     pub fn open_ways_for(&mut self, part: Demand, split: Split) {
         if self.may_be_passed() {
             self.open_ways(&Vec::from_iter(self.index.find(|hosts| hosts.may_take(part))), split);

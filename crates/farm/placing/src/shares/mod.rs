@@ -1,6 +1,7 @@
 //! Turns among teams, each of which has [`Turns`] of its own. So a team gains nothing from having more claimants.
 //!
-//! The team that holds the fewest places for its weight goes first. One that holds none is thus never passed over, however light.
+//! The team that holds the fewest run slots for its weight goes first. One that holds none is thus never passed over,
+//! however light.
 
 #[cfg(test)]
 mod tests;
@@ -10,7 +11,7 @@ use ahash::HashMap;
 use lockstep_api::Team;
 use std::hash::Hash;
 
-/// Places are divided by weights in units this much finer.
+/// Run slots are divided by weights in units this much finer.
 const PRECISION: usize = 1 << 20;
 
 /// What a team has, and what it may have.

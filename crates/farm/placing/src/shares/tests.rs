@@ -55,7 +55,7 @@ impl Farm {
         }
     }
 
-    /// Fills the free places, and lets one episode end.
+    /// Fills the free run slots, and lets one episode end.
     fn step(&mut self) {
         while self.endings.len() < self.places
             && let Some(claim) = self.shares.take()

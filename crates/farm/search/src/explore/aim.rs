@@ -1,4 +1,4 @@
-//! Drawing a job's faults: blindly from a boot, or aimed at the moments of a state.
+//! Generating a job's faults: blindly from a boot, or aimed at the moments of a state.
 
 use super::{
     BRANCH_STEM, BRANCHES_PER_JOB,
@@ -61,7 +61,7 @@ impl Rules {
         faults < self.sweep.faults.map_or(DEFAULT_MAX_FAULTS, usize::from) && at_ns < self.until_ns
     }
 
-    /// Branches of a new boot, drawn as a sweep draws them. The first has no faults if it is to be `calm`.
+    /// Branches of a new boot, generated as a sweep generates them. The first has no faults if it is to be `calm`.
     pub fn blind_job(
         &self,
         base: &Episode,
@@ -90,7 +90,7 @@ impl Rules {
         (Job { episode: plan.episode(base, u64::MAX), follow: run.follow_until(dropped_ns) }, plan)
     }
 
-    /// Branches that leave a run just after a time, with the faults that had begun by then and with chance of their own.
+    /// Branches that leave a run just after a time, with the faults that had begun by then and with randomness of their own.
     pub fn redraw_job(&self, base: &Episode, number: u32, run: &Run, after_ns: u64) -> (Job, Vec<Plan>) {
         let (mut trunk, at_ns) = (run.plan.clone(), (after_ns + 1).max(self.start_ns()));
         trunk.spans.retain(|span| span.start.at_ns < at_ns);
@@ -119,13 +119,14 @@ pub struct Aim<'a> {
     pub spells: &'a Spells,
     /// How many of its faults the branches keep.
     pub faults: usize,
-    /// With their weights: the signs that it showed after just those faults, and all its events.
+    /// With their weights: the feedback signals that it showed after just those faults, and all its events.
     pub signs: Vec<(f64, Moment)>,
     pub later: Vec<(f64, Moment)>,
 }
 
 impl Aim<'_> {
-    /// A job that begins with `first`, unless there is no room for a fault. Also gives the sign behind each branch.
+    /// A job that begins with `first`, unless there is no room for a fault. Also gives the feedback signal behind each
+    /// branch.
     pub fn job(
         &self,
         base: &Episode,
@@ -133,7 +134,7 @@ impl Aim<'_> {
         first: Moment,
         random: &mut Rand64,
     ) -> (Option<(Job, Vec<Plan>)>, Vec<Key>) {
-        // The branches share a trunk, so all must leave the run between the same two of its faults or forks.
+        // The branches share a base run, so all must leave the run between the same two of its faults or forks.
         let target = self.target(first, random);
         let plan = &self.run.plan;
         let kept = &plan.spans[..self.faults];
@@ -162,7 +163,8 @@ impl Aim<'_> {
         (job.map(|job| (job, plans)), keys)
     }
 
-    /// The moment of a sign, or a later one: a new state may be weak at a line that is not new, or at no line at all.
+    /// The moment of a feedback signal, or a later one: a new state may be weak at a line that is not new, or at no
+    /// line at all.
     fn target(&self, sign: Moment, random: &mut Rand64) -> Moment {
         let from_ns = self.spells.open_ns(sign.at_ns.max(self.rules.start_ns()));
         let dropped_ns = self.run.plan.spans.get(self.faults).map_or(u64::MAX, |span| span.start.at_ns);
@@ -223,7 +225,7 @@ impl Aim<'_> {
     }
 }
 
-/// An episode whose branches have these faults, and each one's plan. Those before `shared_ns` are the trunk's.
+/// An episode whose branches have these faults, and each one's plan. Those before `shared_ns` are the base run's.
 fn fork(
     base: &Episode,
     number: u32,

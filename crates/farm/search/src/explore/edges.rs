@@ -1,7 +1,8 @@
-//! Signs from the coverage of instrumented programs.
+//! Feedback signals from the coverage of instrumented programs.
 //!
-//! A program has far more edges than a search has room for signs, and most come in crowds. So of the edges that a run is the
-//! first to reach, one at each of a few moments becomes a sign, and stands for those around it.
+//! A program has far more edges than a search has room for feedback signals, and most come in crowds. So of the edges
+//! that a run is the first to reach, one at each of a few moments becomes a feedback signal, and stands for those
+//! around it.
 
 use super::moments::{Key, Kind, Moment, key};
 use lockstep_record::{
@@ -11,7 +12,7 @@ use lockstep_record::{
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, collections::BTreeMap};
 
-/// The most new signs from one run, of first hits and of higher counts each.
+/// The most new feedback signals from one run, of first hits and of higher counts each.
 const MAX_NEW: usize = 12;
 
 /// What all runs together have reached.
@@ -67,7 +68,8 @@ impl Edges {
         }
     }
 
-    /// Takes in a run whose times count from `origin_ns`. Gives the moments at which it showed known signs, and new ones.
+    /// Takes in a run whose times count from `origin_ns`. Gives the moments at which it showed known feedback signals,
+    /// and new ones.
     pub fn hear(&mut self, record: &Record, origin_ns: u64, is_sign: impl Fn(Key) -> bool) -> Vec<(Kind, Moment)> {
         let (mut moments, mut new) = (Vec::new(), [BTreeMap::new(), BTreeMap::new()]);
         for (member, module) in

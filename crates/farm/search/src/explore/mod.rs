@@ -1,8 +1,8 @@
 //! Choosing where to look next.
 //!
-//! Each sign that any run showed belongs to the run that got there with the fewest faults. Such a run is a *state*. A job
-//! picks a sign, favouring those that are rare and little tried, follows its state there, and forks branches whose faults
-//! are aimed at that moment or at a later one.
+//! Each feedback signal that any run showed belongs to the run that got there with the fewest faults. Such a run is a
+//! *state*. A job picks a feedback signal, favouring those that are rare and little tried, follows its state there, and
+//! forks branches whose faults are aimed at that moment or at a later one.
 
 mod aim;
 mod edges;
@@ -29,14 +29,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 pub const BRANCHES_PER_JOB: u32 = 8;
 /// How their names begin.
 const BRANCH_STEM: &str = "search-";
-/// The share of jobs that grow from a boot and draw as a sweep does. They find what no sign points to.
+/// The share of jobs that grow from a boot and draw as a sweep does. They find what no feedback signal points to.
 const BLIND_SHARE: f64 = 0.1;
 /// Where programs draw numbers or test commands are drawn, the share of the other jobs that add no fault, and only draw afresh.
 const REDRAW_SHARE: f64 = 0.5;
 const MAX_SIGNS: usize = 20_000;
 const MAX_STATES: usize = 200;
 const MAX_MOMENTS: usize = 200;
-/// A sign whose state has been tried this often passes to the next run that is as good. The first may be a dead end.
+/// A feedback signal whose state has been tried this often passes to the next run that is as good. The first may be a
+/// dead end.
 const TRIES_PER_STATE: u32 = 128;
 /// A state from which the farm lost this many runs is given up.
 const MAX_LOSSES: u32 = 2 * BRANCHES_PER_JOB;
@@ -81,7 +82,7 @@ struct Sign {
     cost: Cost,
 }
 
-/// What it took a run to show a sign. Less is better.
+/// What it took a run to show a feedback signal. Less is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Cost {
     /// There is no time or no fault left to go on with.
@@ -95,7 +96,7 @@ struct Cost {
 struct State {
     run: Run,
     sweep: usize,
-    /// The events from its first sign on, in time order.
+    /// The events from its first feedback signal on, in time order.
     moments: Vec<Moment>,
     /// As in [`Shown`].
     interrupted: Vec<(usize, Key)>,
@@ -212,7 +213,7 @@ impl Explorer {
     }
 
     fn aim(&mut self, base: &Episode, number: u32, random: &mut Rand64) -> Option<(usize, Job, Vec<Plan>)> {
-        // A run with many new signs has more to try, but not that many times more.
+        // A run with many new feedback signals has more to try, but not that many times more.
         let weights = self.weights_of_states().into_iter().map(|(state, (sum, most))| ((sum * most).sqrt(), state));
         let cluster = pick(random, weights)?;
         let owned = Vec::from_iter(self.signs.values().filter(|sign| sign.state == Some(cluster)));
@@ -246,7 +247,7 @@ impl Explorer {
         };
         let (sweep, first) = (state.sweep, first.moment);
         let (aimed, mut tried) = aim.job(base, number, first, random);
-        // A sign that leaves no room for a fault must still lose its place.
+        // A feedback signal that leaves no room for a fault must still lose its place.
         tried.resize(BRANCHES_PER_JOB as usize, first.key);
         self.note_tries(tried);
         aimed.map(|(job, plans)| (sweep, job, plans))
@@ -261,8 +262,8 @@ impl Explorer {
         }
     }
 
-    /// For each state that has signs, the sum of their weights and the highest. They are in the order of their first signs,
-    /// since the seed does not give a cluster's id.
+    /// For each state that has feedback signals, the sum of their weights and the highest. They are in the order of
+    /// their first feedback signals, since the seed does not give a cluster's id.
     fn weights_of_states(&self) -> IndexMap<ClusterId, (f64, f64)> {
         let mut weights = IndexMap::<_, (f64, f64)>::new();
         for (state, weight) in self.signs.values().filter_map(|sign| Some((sign.state?, sign.weight()))) {
@@ -319,15 +320,15 @@ impl Explorer {
         self.runs().any(|run| run == cluster)
     }
 
-    /// Counts a sign that a run showed, and says whether it is now that run's.
+    /// Counts a feedback signal that a run showed, and says whether it is now that run's.
     fn claim(&mut self, sweep: usize, run: &Run, spells: &Spells, kind: Kind, moment: Moment) -> bool {
         let faults_before = run.faults_by(moment.at_ns);
         let rules = &self.rules[sweep];
-        // A spell is no hindrance to a sweep that only varies chance.
+        // A spell is no hindrance to a sweep that only varies randomness.
         let open_ns = if rules.sweep.actions.is_empty() { moment.at_ns } else { spells.open_ns(moment.at_ns) };
         let dead_end = !rules.has_room(faults_before, open_ns);
         let cost = Cost { dead_end, faults_before, disturbed: run.faults_that_happened() > faults_before };
-        // Shapes of line must find room after the lesser signs have filled theirs.
+        // Shapes of line must find room after the lesser feedback signals have filled theirs.
         let room = if kind == Kind::Event { MAX_SIGNS } else { MAX_SIGNS / 2 };
         let is_new = !self.signs.contains_key(&moment.key);
         if is_new && self.signs.len() >= room {
@@ -372,7 +373,7 @@ impl Explorer {
         moments
     }
 
-    /// Lets go of the states that have no sign left, and of the least promising if there are too many.
+    /// Lets go of the states that have no feedback signal left, and of the least promising if there are too many.
     fn prune(&mut self) {
         let weights = self.weights_of_states();
         self.states.retain(|cluster, _| weights.contains_key(cluster));

@@ -12,7 +12,7 @@ use std::{collections::HashMap, ops::Range};
 /// A line that is followed by a silence of this length probably announces a task, which a fault can interrupt.
 pub const TASK_NS: Range<u64> = 10_000_000..1_000_000_000;
 
-/// Names a sign in all runs. Members of one table share their keys.
+/// Names a feedback signal in all runs. Members of one table share their keys.
 pub type Key = u32;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct Moment {
     pub drawn_ns: u64,
 }
 
-/// What a sign is, and so how much it says about the programs' state.
+/// What a feedback signal is, and so how much it says about the programs' state.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// A shape of line, an exit, a notice, an assertion or an edge.
@@ -51,7 +51,7 @@ pub struct Shown {
     pub moments: Vec<(Kind, Moment)>,
     /// The places in lines that held a large number.
     pub counters: Vec<Key>,
-    /// For each fault that hit a member soon after a line: the fault's place in the plan, and the line's key.
+    /// For each fault that hit a member soon after a line: the fault's position in the plan, and the line's key.
     pub interrupted: Vec<(usize, Key)>,
 }
 

@@ -212,7 +212,7 @@ mod tests {
         named(Some(&Episode::new("e", vec![Member::new("m", ["true"])])), &record)
     }
 
-    /// For each of some lines, whether its failure is new beside earlier ones, and the place that it resembles.
+    /// For each of some lines, whether its failure is new beside earlier ones, and the location that it resembles.
     fn compared(earlier: &[u64], now: &[u64]) -> Vec<(bool, Option<String>)> {
         let groups = |lines: &[u64]| {
             let mut groups = Groups::default();

@@ -1,4 +1,4 @@
-//! One run of the new episode as it is, with the trunks, branches and seeds that a batch would give it.
+//! One run of the new episode as it is, with the base runs, branches and seeds that a batch would give it.
 
 use crate::run::Job;
 use lockstep_api::Rate;
@@ -11,7 +11,7 @@ pub struct FileRun {
     episode: Episode,
     /// The branches that have not been heard of. An episode with none counts as one.
     left: BTreeSet<usize>,
-    /// For each trunk that has been given out, the branches of its job.
+    /// For each base run that has been given out, the branches of its job.
     #[serde(skip)]
     given: BTreeMap<u16, Vec<usize>>,
     pub rate: Rate,
@@ -23,7 +23,7 @@ impl FileRun {
         Self { episode: Episode { sweeps: Vec::new(), ..episode }, left, given: BTreeMap::new(), rate: Rate::default() }
     }
 
-    /// The next trunk, with its branches that are left.
+    /// The next base run, with its branches that are left.
     pub fn next(&mut self) -> Option<(u16, Job)> {
         let Episode { branches, seed, .. } = &self.episode;
         let trunk_of = |place: &usize| branches.get(*place).map_or(0, |branch| branch.trunk);
@@ -35,7 +35,7 @@ impl FileRun {
         Some((trunk, Job { episode: Episode { branches, seed, ..self.episode.clone() }, follow: None }))
     }
 
-    /// Takes out a branch of a trunk's job that has ended, and gives it as an episode of its own.
+    /// Takes out a branch of a base run's job that has ended, and gives it as an episode of its own.
     pub fn take(&mut self, trunk: u16, branch: Option<u32>) -> Option<Episode> {
         let place = *self.given.get(&trunk)?.get(branch.unwrap_or(0) as usize)?;
         let branch = self.episode.branches.get(self.left.take(&place)?);

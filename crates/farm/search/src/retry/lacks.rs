@@ -12,7 +12,7 @@ pub struct Lacks(Vec<Lack>);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Lack {
-    /// The fault's place in the plan, and then 0 for its start or 1 for its undoing.
+    /// The fault's position in the plan, and then 0 for its start or 1 for its recovery action.
     place: [usize; 2],
     /// Without it, the fault did nothing at all.
     need: Option<String>,

@@ -66,13 +66,14 @@ pub struct Retry {
     /// The failures that have come in one run with it, and so do not hide it.
     #[serde(default)]
     companions: BTreeSet<Fingerprint>,
-    /// The failures of each trial of the new programs that met all its faults, and failed only in other ways.
+    /// The failures of each trial of the new programs that experienced all its faults, and failed only in other ways.
     #[serde(default)]
     otherwise: Vec<BTreeSet<Fingerprint>>,
     /// As in [`lockstep_api::Retried`].
     #[serde(default)]
     other_failures_in_plan: u32,
-    /// For each side, the trials whose aimed run failed only in other ways: those ways, and whether it met all its faults.
+    /// For each side, the trials whose aimed run failed only in other ways: those ways, and whether it experienced all
+    /// its faults.
     #[serde(default)]
     diverted: [Vec<(BTreeSet<Fingerprint>, bool)>; 2],
     #[serde(default)]
@@ -270,7 +271,7 @@ impl Retry {
         })
     }
 
-    /// The next trunk of the new episode. Like shifts, its branches can only withhold `fixed`.
+    /// The next base run of the new episode. Like shifts, its branches can only withhold `fixed`.
     pub fn next_of_file(&mut self) -> Option<(u16, Job)> {
         if self.has_recurred() { None } else { self.file.as_mut()?.next() }
     }

@@ -1,4 +1,5 @@
-//! A trial's faults at other times in its run and at other lengths and sizes, for a bug that has moved while no line has, or is only half mended.
+//! A trial's faults at other times in its run and at other lengths and sizes, for a bug that has moved while no line
+//! has, or is only half fixed.
 //!
 //! A correct program may fail under faults at times that no sweep allows. So such a failure is only known to be the bug if the
 //! old programs pass the same plan.
@@ -30,7 +31,7 @@ const MOST_DRAWS: usize = 256;
 pub struct Shift {
     pub plan: Plan,
     pub follow: Option<Ancestor>,
-    /// A search of the new episode could have drawn it, or it is the failure's whole plan.
+    /// A search of the new episode could have generated it, or it is the failure's whole plan.
     pub is_allowed: bool,
     /// Nothing says whether faults may come so early, or so late.
     pub margin: Option<Margin>,
@@ -113,7 +114,7 @@ pub struct Times {
     sweeps: Vec<Sweep>,
 }
 
-/// The earliest time at which one of the sweeps could draw a fault, if any could draw it.
+/// The earliest time at which one of the sweeps could generate a fault, if any could generate it.
 pub fn earliest_ns(sweeps: &[Sweep], fork_at_ns: u64, span: &Span, episode: &Episode) -> Option<u64> {
     let own = sweeps.iter().filter(|sweep| kind_in(sweep, span, episode).is_some());
     own.map(|sweep| fork_at_ns + sweep.gap_ns()[0]).min()
@@ -225,13 +226,13 @@ impl Times {
     }
 }
 
-/// A plan with longer or larger faults, as far as a sweep could have drawn them.
+/// A plan with longer or larger faults, as far as a sweep could have generated them.
 fn harsher(episode: &Episode, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], turn: u32) -> Vec<Plan> {
     let written = plan.spans.iter().filter(|span| !span.start.drawn);
     let episode = &Episode { faults: Span::flatten(written), ..episode.clone() };
     let within = |rules: &(&Sweep, [u64; 2])| {
         let &(sweep, window_ns) = rules;
-        // A sweep that has drawn one fault during a written one can draw a longer one there.
+        // A sweep that has generated one fault during a written one can generate a longer one there.
         let is_allowed =
             |it: &Plan| could_be_drawn(it, rules, episode) || overlaps_written(plan) && fits_beside(it, rules, episode);
         let longer = |turn| {
@@ -266,7 +267,7 @@ fn resize(mut plan: Plan, sweep: &Sweep, episode: &Episode, turn: u32) -> Option
     has_changed.then_some(plan)
 }
 
-/// The kind as which a sweep may draw a fault.
+/// The kind as which a sweep may generate a fault.
 fn kind_in(sweep: &Sweep, span: &Span, episode: &Episode) -> Option<SweepAction> {
     let (kind, members) = SweepAction::of(&span.start.action, episode.latency_ns)?;
     (span.start.drawn && sweep.actions.contains(&kind) && members.iter().all(|it| sweep.members.contains(it)))
@@ -277,7 +278,7 @@ fn could_be_drawn(plan: &Plan, rules: &(&Sweep, [u64; 2]), episode: &Episode) ->
     fits_sweep(plan, rules, episode) && !overlaps_written(plan)
 }
 
-/// The same, though its drawn faults may come during the file's own.
+/// The same, though its random faults may come during the file's own.
 fn fits_beside(plan: &Plan, rules: &(&Sweep, [u64; 2]), episode: &Episode) -> bool {
     fits_sweep(plan, rules, episode) && plan.spans.iter().all(|span| !span.start.drawn || span.spares(episode))
 }
@@ -290,7 +291,7 @@ fn overlaps_written(plan: &Plan) -> bool {
         .any(|(it, own)| own.end_ns() >= it.start.at_ns && it.end_ns() >= own.start.at_ns)
 }
 
-/// A shrink may have left its faults shorter and closer than the sweep draws them.
+/// A shrink may have left its faults shorter and closer than the sweep generates them.
 fn fits_sweep(plan: &Plan, &(sweep, [from_ns, until_ns]): &(&Sweep, [u64; 2]), episode: &Episode) -> bool {
     let mut drawn = Vec::from_iter(plan.spans.iter().filter(|span| span.start.drawn).cloned());
     drawn.dedup_by(|one, other| sweep.by_zone && one.start.at_ns == other.start.at_ns);
@@ -303,7 +304,7 @@ fn fits_sweep(plan: &Plan, &(sweep, [from_ns, until_ns]): &(&Sweep, [u64; 2]), e
     !drawn.is_empty() && drawn.iter().enumerate().all(fits)
 }
 
-/// Beside drawn faults, the file's own stay as they are.
+/// Beside random faults, the file's own stay as they are.
 fn has_drawn(plan: &Plan) -> bool {
     plan.spans.iter().any(|span| span.start.drawn)
 }

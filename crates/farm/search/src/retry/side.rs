@@ -26,7 +26,7 @@ pub struct Side {
     pub lacking: Vec<Lacks>,
     /// One for each of the first ways in which it failed.
     pub failures: Vec<Finding>,
-    /// By the places of those.
+    /// By the positions of those.
     #[serde(default)]
     pub plans: BTreeMap<usize, Plan>,
     /// Every way in which it failed, but for muted ones.
@@ -47,7 +47,7 @@ pub struct Counts {
 
 impl Counts {
     /// Whether a run with no verdict could hide the failure. A short fault may find nothing to act on by chance, so misses
-    /// cannot if the old programs had some too, and these met their faults at least half as often.
+    /// cannot if the old programs had some too, and these experienced their faults at least half as often.
     pub fn may_hide_it(&self, old: &Self) -> bool {
         let met = |side: &Self| side.rate.runs() - side.misses;
         let are_usual =

@@ -72,7 +72,7 @@ struct Step {
     landmarks: Vec<Landmark>,
     /// The shapes that each member had printed by then.
     printed: Vec<BTreeSet<u32>>,
-    /// Its sweep draws no fault before this time.
+    /// Its sweep generates no fault before this time.
     #[serde(default)]
     earliest_ns: u64,
 }
@@ -199,7 +199,7 @@ impl Target {
         plans
     }
 
-    /// The next fault's place among the faults, and what each way sees of its line, with [`Way::Cue`] first.
+    /// The next fault's position among the faults, and what each way sees of its line, with [`Way::Cue`] first.
     pub fn sightings(&self, aimed: &Aimed, record: &Record) -> (usize, Vec<Sighting>) {
         (aimed.spans.len(), Way::all().into_iter().map(|way| self.place(&mut aimed.clone(), way, record).1).collect())
     }
@@ -212,7 +212,7 @@ impl Target {
         aimed.spans.len() == self.steps.len()
     }
 
-    /// A fault keeps its order among the starts and undoings of earlier ones.
+    /// A fault keeps its order among the starts and recovery actions of earlier ones.
     fn room(&self, aimed: &Aimed, step: &Step, end_ns: u64) -> Room {
         let (old_ns, lasting_ns) = (step.span.start.at_ns, step.span.end_ns() - step.span.start.at_ns);
         let (before, after): (Vec<_>, Vec<_>) = self.edges(aimed).partition(|(edge_ns, _)| *edge_ns <= old_ns);
@@ -224,7 +224,7 @@ impl Target {
         Room { usual_ns: usual_ns.max(from_ns), times_ns: from_ns..=until_ns }
     }
 
-    /// The old and the new time of each start and undoing that has its place.
+    /// The old and the new time of each start and recovery action that has its place.
     fn edges(&self, aimed: &Aimed) -> impl Iterator<Item = (u64, u64)> {
         self.steps.iter().zip(&aimed.spans).flat_map(|(Step { span: old, .. }, new)| {
             [(old.start.at_ns, new.start.at_ns), (old.end_ns(), new.end_ns())]

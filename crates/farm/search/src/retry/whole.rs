@@ -27,7 +27,7 @@ impl Whole {
         Plan { seed, date_ns: None, spans: pair(&faults, latency_ns), forks: self.0.forks.clone() }
     }
 
-    /// Tells of the first written fault that a run of the plan needs for a pass, and has not met.
+    /// Tells of the first written fault that a run of the plan needs for a pass, and has not experienced.
     pub fn first_missed(&self, episode: &Episode, record: &Record) -> Option<String> {
         let met = met(episode, record);
         let missed =
@@ -37,7 +37,7 @@ impl Whole {
 
     /// Has each fault that was in force at the failure last no longer than it does in the whole plan.
     ///
-    /// A trunk that fails before its fork never hears of the branch that would have undone its faults.
+    /// A base run that fails before its fork never hears of the branch that would have undone its faults.
     pub fn lend_undoings(&self, spans: &mut [Span], failed_ns: u64, latency_ns: u64) {
         for nth in 0..spans.len() {
             let (start, own_ns) = (&spans[nth].start, edits::until_ns(spans, nth, latency_ns));

@@ -71,7 +71,7 @@ enum Edit {
     Whole(Try),
 }
 
-/// Names a try: its round, and its place in that.
+/// Names a try: its round, and its position in that.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Ticket(u32, usize);
 
@@ -281,7 +281,7 @@ impl Shrinker {
         }
     }
 
-    /// Later faults may depend on the time, or on what the undoing sets off. So they stay, or move up with it.
+    /// Later faults may depend on the time, or on what the recovery action sets off. So they stay, or move up with it.
     fn shortenings(&self, base: &Episode, span: usize, too_short_ns: u64) -> VecDeque<Edit> {
         let Some(length_ns) = self.length_to_try(span, too_short_ns) else { return VecDeque::new() };
         let best = &self.best.run.plan.spans;

@@ -23,7 +23,7 @@ pub struct Point {
 pub struct Jump {
     pub before: Point,
     pub after: Point,
-    /// The chance of such a difference if there were no jump.
+    /// The probability of such a difference if there were no jump.
     pub luck: f64,
 }
 

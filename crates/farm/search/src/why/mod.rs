@@ -76,7 +76,8 @@ impl Inquiry {
             }
         }
         self.tries += tries.len() as u32;
-        // One try of each time comes first. That leaves a trunk there for the others, and soon gives the whole curve roughly.
+        // One try of each time comes first. That leaves a base run there for the others, and soon gives the whole curve
+        // roughly.
         let mut counts = BTreeMap::new();
         tries.sort_by_cached_key(|it| (*counts.entry(it.at_ns).and_modify(|count| *count += 1).or_insert(0), it.at_ns));
         tries
@@ -98,7 +99,7 @@ impl Inquiry {
             let (_, begun) = edits::keep(&self.spans, episode.latency_ns, |nth| self.spans[nth].start.at_ns < at_ns);
             episode.faults = Span::flatten(&begun);
         }
-        // Members still read the later forks' names, which must not bring the run's own chance back.
+        // Members still read the later forks' names, which must not bring the run's own randomness back.
         for fork in &mut episode.as_branch[first_later..] {
             let faults = episode.faults.iter().filter(|fault| fault.at_ns == fork.at_ns).count();
             (fork.seed, fork.after_faults) = (None, fork.after_faults.min(faults as u32));

@@ -12,7 +12,7 @@ fn ended(outcome: Outcome, reason: &str) -> Record {
     Record { outcome: Some(outcome), reason: Some(reason.to_owned()), clock_ns: 200 * SECOND, ..Record::default() }
 }
 
-/// As an agent ends a run that has missed a drawn fault.
+/// As an agent ends a run that has missed a random fault.
 fn untried_if(has_missed: bool, mut record: Record) -> Record {
     if has_missed {
         record.end(Cause::Untried, "it missed a drawn fault");
@@ -62,7 +62,7 @@ fn a_kind_of_branch_with_no_verdict_is_named_by_its_faults_and_is_no_coverage() 
     assert_eq!(status.coverage.signs.last().map(|last| last.signs), Some(status.signs));
 }
 
-/// Searches for 200 s with four places. Each branch takes as many seconds as it is given, unless it is cut off.
+/// Searches for 200 s with four run slots. Each branch takes as many seconds as it is given, unless it is cut off.
 fn search_in_real_time(mut seconds_of: impl FnMut(u64, &Episode) -> u64) -> (SearchStatus, u64) {
     let mut farm = Farm::new(episode("faults = 1"), Goal::All, 200, 1);
     let (mut running, mut clusters) = (Vec::<(Running, Option<u32>, Episode, u64)>::new(), (0..).map(ClusterId));

@@ -1,4 +1,4 @@
-//! Retries of drawn files with trunks, branches, sweeps and shrinks. A run of the new file is the judge.
+//! Retries of random files with base runs, branches, sweeps and shrinks. A run of the new file is the judge.
 
 use super::{origins::freezes, *};
 use lockstep_api::{Conclusion, Retried};
@@ -40,7 +40,7 @@ fn branches(file: &Episode) -> Vec<Episode> {
     file.branches.iter().map(|branch| file.only_branch(branch)).chain(whole).collect()
 }
 
-/// A trunk that may leave a fault for its branches to undo, and up to 40 written branches or a sweep or both.
+/// A base run that may leave a fault for its branches to undo, and up to 40 written branches or a sweep or both.
 fn draw_file(seed: u64, random: &mut Rand64) -> Episode {
     let mut below = |most: u64| random.rand_range(0..most);
     let (has_sweep, is_standing) = [(true, false), (false, true), (false, false)][below(3) as usize];

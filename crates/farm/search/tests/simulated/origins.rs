@@ -85,7 +85,7 @@ fn a_drawn_fault_runs_into_one_of_the_files_that_a_shrink_has_dropped() {
 
 #[test]
 fn a_failure_before_the_fork_is_not_fixed_while_a_branch_has_it() {
-    // A standing fault, one that is yet to come, one that the trunk undoes too late, and one that a shrink has moved.
+    // An active fault, one that is yet to come, one that the base run undoes too late, and one that a shrink has moved.
     for (trunk, failed) in [(&[10][..], &[10][..]), (&[1, 9, 10], &[1, 9, 10]), (&[10, 90], &[10, 90]), (&[10], &[1])] {
         let branch = |(name, seconds): (&str, u64)| {
             let faults = vec![Fault::new(seconds * SECOND, Action::Thaw { member: 0 })];

@@ -1,4 +1,4 @@
-//! A search of a sound system whose tests ask for a long quiet spell.
+//! A search of a correct system whose tests ask for a long quiet spell.
 
 use super::*;
 use lockstep_api::{BatchResult, BatchState};

@@ -25,7 +25,7 @@ const PASSAGES: [&[&str]; 10] = [
     ],
 ];
 
-/// It survives one node down at a time, and a cut that heals, for a minute each. Node2 needs 2 s to stop.
+/// It survives one node down at a time, and a network partition that heals, for a minute each. Node2 needs 2 s to stop.
 fn twin_survives(faults: &[Fault]) -> bool {
     let (mut down, mut cut_ns) = (BTreeMap::new(), None);
     faults.iter().all(|Fault { at_ns, action, .. }| {

@@ -94,12 +94,12 @@ pub fn check_against(state: &State, seen: Position, place: &str) -> Result<()> {
     }
 }
 
-/// What a controller has seen in one place.
+/// What a controller has seen in one location.
 struct Witness {
     notes: Notes,
-    /// Until it serves a state, what each copy of its note said.
+    /// Until it serves a state, what each copy of its marker file said.
     seen: Mutex<Vec<Memory>>,
-    /// What the notes say. It is locked while they are written.
+    /// What the marker files say. It is locked while they are written.
     noted: Mutex<Vec<Memory>>,
 }
 
@@ -121,7 +121,7 @@ impl Witness {
 
 pub struct Identity {
     witnesses: Arc<[Witness]>,
-    /// What the notes of any place said at the start, since a farm may be restored under another name.
+    /// What the marker files of any location said at the start, since a farm may be restored under another name.
     revocations: BTreeSet<(u64, u64, String)>,
     forgotten: Vec<FarmId>,
     /// Those that were given up by deleting their folder.
@@ -249,7 +249,7 @@ impl Identity {
         given_up.chain(self.lost_revocations(state)).chain([Halt::end()]).collect()
     }
 
-    /// A later epoch in another place is a trial of a restore, whose revocations are its own.
+    /// A later epoch in another location is a trial of a restore, whose revocations are its own.
     fn revoked(&self, state: &State) -> BTreeSet<String> {
         let Position { farm, epoch, .. } = state.position();
         self.memories()

@@ -1,4 +1,4 @@
-//! What a controller remembers of its farm, away from the disks that the farm is on.
+//! Marker files (*notes* in the code), in which a controller remembers its farm, away from the disks that the farm is on.
 
 use super::mounts;
 use crate::{check_version, origin};
@@ -25,7 +25,7 @@ struct Note {
     place: String,
     /// Where a folder was in its file system.
     origin: Option<String>,
-    /// The place of the store that was served. Earlier releases did not note it.
+    /// The location of the store that was served. Earlier releases did not note it.
     store: Option<String>,
     #[serde(default)]
     revoked: BTreeSet<String>,
@@ -37,17 +37,17 @@ pub(super) struct Memory {
     pub position: Position,
     /// The hashes of the tokens that were revoked.
     pub revoked: BTreeSet<String>,
-    /// What was seen in another, such as a trial of a restore, does not show that this one has gone back.
+    /// What was seen in another, such as a trial of a restore, does not show that this one has been rolled back.
     pub is_of_this_store: bool,
 }
 
-/// The note of which farm is in one place.
+/// The marker file of which farm is in one location.
 pub struct Notes {
     /// A folder's absolute path, or a bucket's URL.
     pub(super) place: String,
     /// The same, unless that is the folder of a controller whose store is elsewhere.
     store: String,
-    /// All are read, and kept up to date. The first that can be are given a note if they have none.
+    /// All are read, and kept up to date. The first that can be are given a marker file if they have none.
     folders: Vec<PathBuf>,
     copies: usize,
 }
@@ -62,7 +62,7 @@ fn make(folder: &Path) -> io::Result<tempfile::NamedTempFile> {
     if is_own(folder) { tempfile::NamedTempFile::new_in(folder) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
-/// Each commit waits for this, so a note that differs only in its first sector is changed in place, with one flush.
+/// Each commit waits for this, so a marker file that differs only in its first sector is changed in place, with one flush.
 fn write_note(folder: &Path, path: &Path, note: &Note) -> io::Result<()> {
     let (json, old) = (serde_json::to_vec(note)?, fs::read(path).unwrap_or_default());
     let earlier = serde_json::from_slice::<Note>(&old).ok();
@@ -70,7 +70,7 @@ fn write_note(folder: &Path, path: &Path, note: &Note) -> io::Result<()> {
     if let Some(earlier) = earlier.as_ref().filter(|it| it.farm != note.farm && !it.revoked.is_empty()) {
         write_note(folder, &path.with_extension(format!("{}.json", earlier.farm)), earlier)?;
     }
-    // Controllers on one machine may share a note, and a follower is behind its leader.
+    // Controllers on one machine may share a marker file, and a follower is behind its leader.
     let noted = earlier.and_then(|old| old.seen).zip(note.seen);
     if noted.is_some_and(|(old, new)| (old.farm, old.epoch) == (new.farm, new.epoch) && old.entry > new.entry) {
         return Ok(());
@@ -97,7 +97,7 @@ impl Notes {
         Self { store: store.unwrap_or(&self).place.clone(), ..self }
     }
 
-    /// The farm, the epoch and the hash of each token that a note of any place has as revoked.
+    /// The farm, the epoch and the hash of each token that a marker file of any location has as revoked.
     pub(super) fn all_revocations(&self) -> BTreeSet<(u64, u64, String)> {
         let files = self.folders.iter().filter(|folder| is_own(folder)).flat_map(fs::read_dir).flatten().flatten();
         let notes = files.filter_map(|file| serde_json::from_slice::<Note>(&fs::read(file.path()).ok()?).ok());
@@ -108,7 +108,7 @@ impl Notes {
             .collect()
     }
 
-    /// A folder is noted as it was named, and as where that leads, so that another name for it finds the note too.
+    /// A folder is noted as it was named, and as where that leads, so that another name for it finds the marker file too.
     fn files(&self, folder: &Path) -> Vec<PathBuf> {
         let names = [self.place.clone()].into_iter().chain(self.resolved().map(|path| path.display().to_string()));
         names
@@ -117,7 +117,7 @@ impl Notes {
             .collect()
     }
 
-    /// Every copy, since any may be on a disk that has gone back.
+    /// Every copy, since any may be on a disk that has been rolled back.
     fn read(&self) -> Result<Vec<Note>> {
         let mut notes = Vec::new();
         for file in self.folders.iter().filter(|folder| is_own(folder)).flat_map(|folder| self.files(folder)) {
@@ -136,10 +136,10 @@ impl Notes {
         Ok(notes)
     }
 
-    /// What was last served from the place.
+    /// What was last served from the location.
     pub(super) fn seen(&self) -> Result<Vec<Memory>> {
         let recall = |Note { farm, seen, revoked, place, store, .. }| {
-            // A store's own note may have been written under another of its names.
+            // A store's own marker file may have been written under another of its names.
             let is_of_this_store =
                 store.is_none_or(|store| store == self.store || store == place && self.store == self.place);
             let start = Position { farm, epoch: 0, entry: 0, nonce: 0, date_us: 0, revocations: 0 };

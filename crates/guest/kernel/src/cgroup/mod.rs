@@ -113,7 +113,7 @@ pub fn power_off() {
     cpu::IDLE_NS.set(0);
 }
 
-/// Gives a container a new tree. A caller's commands, which live on, come along. Call it once its files in memory have gone.
+/// Gives a container a new tree. A client's commands, which live on, come along. Call it once its files in memory have gone.
 pub fn renew_for_container() {
     let root = root();
     let groups = root.subtree().split_off(1);

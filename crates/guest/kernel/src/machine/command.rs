@@ -98,7 +98,7 @@ fn launch(run: u64) {
         if shutdown::stop_signal().is_some() {
             crash(false);
         } else if !shutdown::has_begun() {
-            // A caller's commands are not its children.
+            // A client's commands are not its children.
             let leftovers = process::all().into_iter().filter(|process| !channel::is_callers(process));
             leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
         }

@@ -1,4 +1,4 @@
-//! Copying files out for a caller. It takes no cluster time, and changes nothing that a program can see.
+//! Copying files out for a client. It takes no cluster time, and changes nothing that a program can see.
 
 use super::outbox;
 use crate::{

@@ -5,7 +5,7 @@ use crate::{file::OpenFile, fs, mm::AddressSpace, prelude::*, sched::clock, vfs}
 use lockstep_device::{FromGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_voidstar::{LOG_OFFSET, MAP_BYTES, MAX_EDGES, MAX_HITS_LOGGED};
 
-/// A fork comes a nanosecond after its sign, and must come before the call that is being served.
+/// A fork comes a nanosecond after its feedback signal, and must come before the call that is being served.
 const LEAD_NS: u64 = 2;
 const MAX_UNWRITTEN: usize = 16;
 

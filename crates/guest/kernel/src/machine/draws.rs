@@ -1,4 +1,4 @@
-//! The numbers of an SDK's `get_random()`. They have a generator of their own, so that no other use of chance shifts them.
+//! The numbers of an SDK's `get_random()`. They have a generator of their own, so that no other use of randomness shifts them.
 
 use super::{coverage, outbox};
 use crate::{prelude::*, sched::surcharge};

@@ -213,7 +213,7 @@ fn obey(message: ToGuest) {
             }
             command::crash(relaunch);
         }
-        // Callers' commands have outlived the container's own.
+        // Clients' commands have outlived the container's own.
         ToGuest::Start if super::service::starts_anew() && command::has_anything_running() => command::crash(true),
         ToGuest::Start => command::start(),
         ToGuest::Cut { ends, tail } => _ = net::hear_cut(ends, tail),

@@ -138,7 +138,7 @@ pub fn read_disk(bytes: u64) -> Result<()> {
     if fails { Err(Errno::EIO) } else { Ok(()) }
 }
 
-/// Waits for a write that no flush follows. A sound disk takes that into its own cache at once.
+/// Waits for a write that no flush follows. A healthy disk takes that into its own cache at once.
 pub fn write_disk() -> Result<()> {
     await_turn(DiskRequest::Write)?;
     if fault().write_ns > 0 { transfer(Awaited::Write, 0) } else { Ok(()) }

@@ -82,7 +82,7 @@ pub(super) fn prepare_start() {
     }
 }
 
-/// A caller's command may have had its working folder made while the service waited.
+/// A client's command may have had its working folder made while the service waited.
 fn may_have_stale_mounts() -> bool {
     vfs::shared::places::exist() || power::boot().service.mounts.iter().any(fs::may_go_stale)
 }

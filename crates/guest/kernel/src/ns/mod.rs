@@ -63,7 +63,7 @@ fn own_names() -> Rc<UtsNamespace> {
     UtsNamespace::new(machine::boot().hostname().as_bytes(), b"(none)")
 }
 
-/// Replaces those that Docker makes anew for each start of a container. A caller's commands, which live on, come along.
+/// Replaces those that Docker makes anew for each start of a container. A client's commands, which live on, come along.
 pub fn renew_for_container() {
     crate::net::power_off();
     let (old, net) = (initial(), Rc::new(NetNamespace::of_machine()));

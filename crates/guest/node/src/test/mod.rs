@@ -33,7 +33,7 @@ use tokio::{
 /// How long a cluster may take to get ready, from this member's start.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// By then a run has become its branch, and has chance of its own.
+/// By then a run has become its branch, and has randomness of its own.
 const UNTIL_FORKED: Duration = Duration::from_millis(5);
 
 /// Gives the exit code of the step, or of the test's command. With neither, it only keeps the routes.

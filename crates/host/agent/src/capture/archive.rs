@@ -1,4 +1,4 @@
-//! The files that a caller copies out of a member, as a tar archive. The guest chooses their names and sizes.
+//! The files that a client copies out of a member, as a tar archive. The guest chooses their names and sizes.
 
 use crate::room::check_spare;
 use lockstep_device::{

@@ -14,12 +14,12 @@ pub const CORE_EXTENSION: &str = "core";
 pub struct CoreFiles {
     /// The one that is being written.
     open: Option<File>,
-    /// A caller waits for the next one. It does not go among the results, and only that caller hears of its failure.
+    /// A client waits for the next one. It does not go among the results, and only that client hears of its failure.
     for_caller: Option<io::Result<File>>,
     written_bytes: u64,
 }
 
-/// Where a crashed process's core is, in a part's folder.
+/// Where a crashed process's core is, in a shard's folder.
 pub fn crash_core_path(folder: &Path, member: &str, pid: u32) -> PathBuf {
     folder.join(format!("{member}.{pid}.{CORE_EXTENSION}"))
 }

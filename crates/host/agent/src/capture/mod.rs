@@ -1,4 +1,4 @@
-//! The files that a part writes for its users. [`lockstep_record`] lists them.
+//! The files that a shard writes for its users. [`lockstep_record`] lists them.
 
 mod archive;
 mod cap;

@@ -28,7 +28,8 @@ impl Pcap {
     }
 
     /// The stamp is cluster time itself, so that tools show the same seconds as the episode file and the logs.
-    /// The original length has the sender's index added, until the parts are joined. Returns whether this packet filled the capture.
+    /// The original length has the sender's index added, until the shards are joined. Returns whether this packet
+    /// filled the capture.
     pub fn add(&mut self, from: u16, at_ns: u64, packet: &[u8]) -> bool {
         let had_room = self.bytes < MAX_BYTES;
         if had_room {

@@ -1,4 +1,4 @@
-//! Callers' streams cannot move with their cluster. A move waits for them, and cuts them once it can wait no longer.
+//! Clients' streams cannot move with their cluster. A move waits for them, and cuts them once it can wait no longer.
 
 use super::Node;
 use futures_util::{
@@ -22,7 +22,7 @@ const CHECK_GAP: Duration = Duration::from_millis(5);
 /// For a stream that has been cut to say so.
 const LAST_WORDS: Duration = Duration::from_millis(100);
 
-/// Those of one part.
+/// Those of one shard.
 #[derive(Default)]
 pub struct Streams {
     open: TaskTracker,

@@ -42,7 +42,7 @@ pub struct Cache {
 /// One upload. It stays on disk for as long as anyone holds this.
 pub struct Entry {
     own: PathBuf,
-    /// Its folder on the shelf, if it is there and not in its own, and the seal of its content.
+    /// Its folder in the local cache, if it is there and not in its own, and the seal of its content.
     fetched: OnceCell<(Option<PathBuf>, Arc<Seal>)>,
     bytes: AtomicU64,
     has_images: AtomicBool,
@@ -170,7 +170,7 @@ impl Cache {
         all.into_iter().collect()
     }
 
-    /// Takes an upload from the shelf, or else from other agents, or else from the farm.
+    /// Takes an upload from the local cache, or else from other agents, or else from the farm.
     async fn fetch(&self, client: &Client, digest: &str, entry: &Entry) -> Result<(Option<PathBuf>, Arc<Seal>)> {
         fs::create_dir_all(&self.folder)?;
         let (shelf, wanted, probe) = (self.shelf.clone(), digest.to_owned(), entry.own.clone());
@@ -240,7 +240,7 @@ impl Cache {
 }
 
 impl Node {
-    /// Has the cache, and the kept trunks that hold on to its files, give way to whatever fills the disk.
+    /// Has the cache, and the cached base runs that hold on to its files, give way to whatever fills the disk.
     pub(super) async fn keep_disk_free(&self) -> Infallible {
         loop {
             tokio::time::sleep(DISK_CHECK_GAP).await;

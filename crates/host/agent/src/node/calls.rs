@@ -27,7 +27,7 @@ enum Step {
 }
 
 impl Node {
-    /// Whatever changes the set of parts does so before this returns, and so in the order of the link.
+    /// Whatever changes the set of shards does so before this returns, and so in the order of the link.
     pub(super) fn call(self: &Arc<Self>, id: ClusterId, request: Request) -> BoxFuture<'static, Result<Answer>> {
         let (node, done) = (self.clone(), |()| Answer::Done);
         match request {
@@ -135,7 +135,7 @@ impl Node {
         release.map_ok(|clock_ns| Answer::At { clock_ns }).boxed()
     }
 
-    /// Takes a step of a part's start, or gives the answer of one that was asked for on an earlier link.
+    /// Takes a step of a shard's start, or gives the answer of one that was asked for on an earlier link.
     fn once<F>(&self, id: ClusterId, step: Step, take: impl FnOnce() -> F) -> BoxFuture<'static, Result<Answer>>
     where
         F: Future<Output = Result<()>> + Send + 'static,
@@ -149,7 +149,7 @@ impl Node {
     }
 }
 
-/// A pause may be over before it is seen, if a caller's connection runs the cluster again.
+/// A pause may be over before it is seen, if a client's connection runs the cluster again.
 async fn settle(part: &Part) -> Result<()> {
     let (mut state, mut rests) = (part.state(), part.rests());
     tokio::select! {

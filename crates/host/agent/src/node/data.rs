@@ -19,13 +19,13 @@ pub const TREES: &str = "trees";
 const CONTENTS: [&str; 3] = [CACHE, CLUSTERS, TREES];
 /// It is empty if its agent was of a release that left no records of the clusters that it ended.
 const MARKER: &str = "made-by-lockstep-agent";
-/// Each trunk that is on its way to the store holds a shared lock on this.
+/// Each base run that is on its way to the store holds a shared lock on this.
 const SAVING: &str = "lock-of-saves";
 const ELSEWHERE: &str = "choose another folder with --data, or with TMPDIR for a temporary farm";
 
 pub struct DataFolder {
     pub work: PathBuf,
-    /// The clusters whose folders an earlier agent has left, and which may be all that their callers get.
+    /// The clusters whose folders an earlier agent has left, and which may be all that their clients get.
     pub left: Vec<ClusterId>,
     /// Keeps a second agent out.
     _lock: File,
@@ -117,7 +117,7 @@ fn keep_clusters(folder: &Path, left_records: bool) -> io::Result<Vec<ClusterId>
     Ok(kept)
 }
 
-/// Blocks until the agent that has this data folder has stored the trunks that it has begun to, or has died.
+/// Blocks until the agent that has this data folder has stored the base runs that it has begun to, or has died.
 pub fn await_saves(data: &Path) {
     let _ = File::open(data.join("work").join(SAVING)).and_then(|lock| lock.lock());
 }

@@ -25,7 +25,7 @@ pub struct Disk {
     folder: PathBuf,
     /// The farm's uploads, if they are on this disk. An episode needs room for its own there too.
     uploads: Option<PathBuf>,
-    /// Where a temporary farm and its caller keep what nobody will free.
+    /// Where a temporary farm and its client keep what nobody will free.
     callers_folders: Vec<PathBuf>,
     since: SystemTime,
     /// The most that it has had free.
@@ -79,7 +79,8 @@ impl Disk {
         free_bytes
     }
 
-    /// How much of this many bytes or inodes others may hold for good. A temporary farm's caller may have put its own files there.
+    /// How much of this many bytes or inodes others may hold for good. A temporary farm's client may have put its own
+    /// files there.
     fn most_of_others(&self, all: u64) -> u64 {
         let is_in_doubt = self.callers_folders.is_empty() && self.since.elapsed().is_ok_and(|age| age < DOUBT);
         if is_in_doubt { all / 4 } else { all }
@@ -98,7 +99,7 @@ impl Disk {
         tokio::task::spawn_blocking(move || own.count()).await.unwrap_or(0) < excess
     }
 
-    /// The room that the files in its caller's folders have taken of this disk since the agent started.
+    /// The room that the files in its client's folders have taken of this disk since the agent started.
     fn new_bytes(&self) -> impl FnOnce() -> u64 + use<> {
         let (folders, since) = (self.callers_folders.clone(), self.since);
         let device = fs::metadata(&self.folder).ok().map(|folder| folder.dev());
@@ -111,7 +112,8 @@ impl Disk {
 }
 
 impl Node {
-    /// Whether this part, the batches' work, the cache and the farm's own files have had about all the room that the disk has ever had.
+    /// Whether this shard, the batches' work, the cache and the farm's own files have had about all the room that the
+    /// disk has ever had.
     pub(super) async fn has_had_whole_disk(&self, id: ClusterId) -> bool {
         let unwalked_bytes = self.disk.free_bytes().saturating_add(self.cache.bytes());
         let folders = {

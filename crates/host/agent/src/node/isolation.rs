@@ -1,7 +1,7 @@
 //! Stops this host's clusters while it is cut off from the farm.
 //!
 //! Having no link is not enough, since warps must go on while every controller is down. A host is cut off when no other
-//! agent's machine answers either. No verdict depends on telling the two apart: the controllers fence a silent host.
+//! agent's machine answers either. No verdict depends on telling the two apart: the controllers fence an unreachable host.
 
 use super::Node;
 use crate::{Answer, Command, Part};

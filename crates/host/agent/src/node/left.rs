@@ -16,20 +16,20 @@ use lockstep_record::{Notice, recording::replace};
 use std::{fs, sync::Arc};
 use tokio::time::timeout;
 
-/// In a part's folder, as JSON, which a later build can read. The number is the version of its format.
+/// In a shard's folder, as JSON, which a later build can read. The number is the version of its format.
 pub const RECORD_FILE: &str = ".record-1";
 const NO_RESULTS: &str =
     "its agent stopped with no leader and could not end the cluster in order, so it has no `results`";
 
 impl Node {
-    /// Ends callers' clusters, so that their folders have all their output, their results and their records.
+    /// Ends clients' clusters, so that their folders have all their output, their results and their records.
     pub(super) async fn leave_callers_clusters(&self) {
         let leave = async |id| {
             let ((part, lineage), stay) = (self.part(id).ok().filter(|(_, it)| it.steered)?, self.stay(id).ok()?);
             let mut state = part.state();
             let has_ended = async { state.wait_for(|state| matches!(state, State::Ended(_))).await.is_ok() };
             let reason = format!("the agent of host {} was stopped", self.agent.name);
-            // Only the first part can end them all, and its agent may be stopping too.
+            // Only the first shard can end them all, and its agent may be stopping too.
             if lineage.part == 0
                 && matches!(timeout(HANDING_IN, part.command(Command::CutOff { reason })).await, Ok(Ok(_)))
             {

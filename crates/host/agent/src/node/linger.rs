@@ -1,4 +1,4 @@
-//! How long a caller waits for the end of a command's output, once the command has exited.
+//! How long a client waits for the end of a command's output, once the command has exited.
 //!
 //! A child such as `tee` may still be passing it on, and a daemon may hold it for ever. The member's kernel tells them apart.
 
@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 const WAIT: Duration = Duration::from_secs(2);
 /// For all of it, in cluster time.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
-/// The wait begins anew if the caller has kept the children waiting, until they have written this much.
+/// The wait begins anew if the client has kept the children waiting, until they have written this much.
 const MOST_BYTES: usize = 32 << 20;
 /// How often the cluster's clock is read meanwhile.
 const READING_GAP: Duration = Duration::from_millis(50);
@@ -93,7 +93,7 @@ impl Lingering {
         };
         (wait.passed, wait.silent) = (wait.passed + step, wait.silent + step);
         (wait.read_at, wait.reading_ns) = (Instant::now(), Some(clock_ns));
-        // A caller that was slow to ask has not heard the latest.
+        // A client that was slow to ask has not heard the latest.
         if !self.output.events.is_empty() {
             wait.silent = Duration::ZERO;
         }

@@ -27,7 +27,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-/// How soon after a part starts its load is reported, so that the controller can admit more.
+/// How soon after a shard starts its load is reported, so that the controller can admit more.
 const EARLY_REPORT: Duration = Duration::from_millis(200);
 const MAX_REDIAL_GAP_MS: u64 = 400;
 /// So many links take far longer than a lease to go quiet.

@@ -1,4 +1,4 @@
-//! Measures the machine and its parts, for the controller's placement.
+//! Measures the machine and its shards, for the controller's placement.
 
 use super::{Node, State, parts::Held, trunks::processes_of};
 use crate::{Gauges, Part};
@@ -18,14 +18,14 @@ use std::{
 
 /// A shorter sample would be mostly noise.
 const LEAST_SAMPLE: Duration = Duration::from_millis(150);
-/// The first sample is mostly the boot, so a part is reported often until it has had this many.
+/// The first sample is mostly the boot, so a shard is reported often until it has had this many.
 const EARLY_SAMPLES: u32 = 3;
 /// What a member takes that only sleeps.
 const LEAST_MEMBER_DESCRIPTORS: u64 = 4;
 const LEAST_MEMBER_PROCESSES: u64 = 2;
 const MOST_MEMBERS_PER_MEBIBYTE: u64 = 2;
 
-/// Turns a part's idle time into a share of a core.
+/// Turns a shard's idle time into a share of a core.
 #[derive(Default)]
 pub struct Meter {
     /// When it was last read, and the idle time then.
@@ -98,7 +98,7 @@ pub fn describe(
         home: number(format!("{boot} {} {folder:?}", address.ip())),
         cores: cores.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?,
         memory_bytes: crate::memory::measure().total_bytes,
-        // The rest are for its link, its uploads and callers' streams.
+        // The rest are for its link, its uploads and clients' streams.
         descriptors: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3,
         ephemeral,
         build: crate::replay::VERSION.clone(),
@@ -122,8 +122,8 @@ fn process_limits(own_processes: u64) -> Vec<(u64, u64)> {
     of_machine.into_iter().chain(group.ancestors().map(of_group)).chain([of_user]).flatten().collect()
 }
 
-/// How many more processes clusters may have. An eighth of each limit is left for kept trunks, and for programs that start
-/// more than they were seen to have.
+/// How many more processes clusters may have. An eighth of each limit is left for cached base runs, and for programs
+/// that start more than they were seen to have.
 fn available_processes(of_parts: u64, of_trunks: u64) -> u64 {
     let left = |(most, used): (u64, u64)| (most - most / 8).saturating_sub(used.saturating_sub(of_trunks));
     process_limits(of_parts + of_trunks).into_iter().map(left).min().unwrap_or(u64::MAX)

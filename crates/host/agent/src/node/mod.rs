@@ -1,6 +1,6 @@
-//! The agent as a node of a farm: it takes its orders over a link to the controllers, and hands in what parts write.
+//! The agent as a node of a farm: it takes its orders over a link to the controllers, and hands in what shards write.
 //!
-//! Nothing here is on the path of a warp, and parts go on while no controller is up. Nothing on disk outlives the process
+//! Nothing here is on the path of a warp, and shards go on while no controller is up. Nothing on disk outlives the process
 //! either, so an agent that comes back with an old disk is no different from one with an empty disk.
 
 mod address;
@@ -61,7 +61,7 @@ use tokio_util::sync::CancellationToken;
 
 /// Each takes a thread and a connection.
 const UPLOADS_AT_ONCE: usize = 16;
-/// Each takes all cores, and as much memory again as its part has. It checks for that, but not for what others will take.
+/// Each takes all cores, and as much memory again as its shard has. It checks for that, but not for what others will take.
 const SAVES_AT_ONCE: usize = 1;
 
 pub struct Config {
@@ -75,19 +75,19 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// How many cores its clusters may keep busy. By default, all that it may run on.
     pub cores: Option<usize>,
-    /// Past this, files that no part uses are dropped from the cache.
+    /// Past this, files that no shard uses are dropped from the cache.
     pub cache_bytes: u64,
-    /// The most memory that kept trunks may take. By default, half of the machine's.
+    /// The most memory that cached base runs may take. By default, half of the machine's.
     pub trunk_bytes: Option<u64>,
     /// How long a batch's cluster runs from one checkpoint to the next. With zero it takes none.
     pub checkpoint_gap: Duration,
-    /// For a temporary farm, where its caller leaves large uploads.
+    /// For a temporary farm, where its client leaves large uploads.
     pub shelf: Shelf,
-    /// For a temporary farm, the folder that its trunks are stored in.
+    /// For a temporary farm, the folder that its base runs are stored in.
     pub trunk_shelf: Option<PathBuf>,
     /// The folder of the farm's uploads, if that is on its disk.
     pub uploads: Option<PathBuf>,
-    /// For a temporary farm, its objects and its caller's shelves. The room that those take will not come back.
+    /// For a temporary farm, its objects and its client's local caches. The room that those take will not come back.
     pub callers_folders: Vec<PathBuf>,
     /// The farm forgets it when it goes.
     pub ephemeral: bool,
@@ -111,7 +111,7 @@ pub struct Node {
     trunk_saves: trunks::Saves,
     sharing_costs: trunks::SharingCosts,
     state: Mutex<State>,
-    /// Told when a part starts, so that it is measured soon.
+    /// Told when a shard starts, so that it is measured soon.
     started: Notify,
     /// Told when a link is lost.
     unlinked: Notify,
@@ -134,7 +134,7 @@ struct State {
     controller: (Option<u64>, CancellationToken),
     /// Some agents on other machines, as the controller last named them.
     witnesses: Vec<SocketAddr>,
-    /// The latest cluster time at which a part has passed, since the run queue was last empty.
+    /// The latest cluster time at which a shard has passed, since the run queue was last empty.
     passed_ns: u64,
     releases: calls::Releases,
     /// Copies take turns, so they look idler than they are.

@@ -1,4 +1,4 @@
-//! This host's share in moving a cluster. A part that has been fenced does nothing until the store has decided its fate.
+//! This host's share in moving a cluster. A shard that has been fenced does nothing until the store has decided its fate.
 
 use super::{
     Node,
@@ -43,7 +43,7 @@ const RETRY_GAP: Duration = Duration::from_millis(200);
 /// A cluster stands still while it waits for a request to the leader, so one that brings nothing for this long is given up.
 const STALL: Duration = Duration::from_secs(5);
 
-/// A part that is fenced for one try at a move.
+/// A shard that is fenced for one try at a move.
 pub struct Departure {
     to: Placement,
     fence: Fence,
@@ -117,7 +117,7 @@ impl Node {
     async fn fence(self: &Arc<Self>, id: ClusterId, fork_stop: u64, attempt: Move) -> Result<Answer> {
         self.check_no_streams(id)?;
         let (stay, part) = (self.stay(id)?, self.part(id)?.0);
-        // Any other stop would bar the move, whose own keeps the part just as still.
+        // Any other stop would bar the move, whose own keeps the shard just as still.
         let brief_stop = self.state.lock().parts.get(&id).map(|held| held.brief_stop.clone());
         brief_stop.unwrap_or_default().end(&part).await;
         let (fence, fenced) = part.fence(Role::Old { fork_stop }).await?;
@@ -191,7 +191,7 @@ impl Node {
         })
     }
 
-    /// A part that has been packed, as tar archives. The first request gets all but the snapshot, which is only offered.
+    /// A shard that has been packed, as tar archives. The first request gets all but the snapshot, which is only offered.
     /// A host that cannot fetch that from here asks again.
     pub(super) fn departure(&self, id: ClusterId) -> Result<ByteStream> {
         let (snapshot, remainder) = self.with_departure(id, |it| Some((it.snapshot.clone()?, it.remainder.take())))?;

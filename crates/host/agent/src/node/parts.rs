@@ -1,4 +1,4 @@
-//! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
+//! The life of a shard on this host: prepared, launched or forked, ended, handed in and removed.
 
 use super::{
     Node, State,
@@ -30,17 +30,17 @@ use tokio_util::{bytes::Bytes, sync::DropGuard};
 
 const DEADLINE_CHECK_GAP: Duration = Duration::from_secs(1);
 
-/// What a part has in common with its forks.
+/// What a shard has in common with its forks.
 #[derive(Default)]
 pub struct ForkLineage {
     pub part: u16,
     pub parts: usize,
     pub keeping: Keeping,
-    /// A caller started it, so it cannot run again.
+    /// A client started it, so it cannot run again.
     pub steered: bool,
     /// Set if only its verdict is awaited, and it would keep a core busy for as long as it runs.
     turn: Option<Turn>,
-    /// Set for a trunk that other episodes may share.
+    /// Set for a base run that other episodes may share.
     pub prefix: Option<Prefix>,
     /// These four are as in [`LaunchSpec`].
     pub lost_attempts: Vec<ClusterId>,
@@ -164,7 +164,7 @@ impl State {
 const FEWEST_CHECKED_MEMBERS: usize = 32;
 
 impl Node {
-    /// The part counts as held at once, so that whatever the controller says next finds it.
+    /// The shard counts as held at once, so that whatever the controller says next finds it.
     pub(super) fn prepare<S: Future<Output = Result<LaunchSpec>>>(
         self: &Arc<Self>,
         id: ClusterId,
@@ -215,7 +215,7 @@ impl Node {
                 (id.to_string(), agents.into_iter().map(peer).collect(), stay.folder.clone());
             let mut state = node.state.lock();
             let held = state.still_preparing(&stay)?;
-            // The controller alone pauses and resumes a trunk.
+            // The controller alone pauses and resumes a base run.
             held.is_trunk = until_ns.is_some();
             held.turn = turn.filter(|_| until_ns.is_none());
             held.spec = Some(PartSpec {
@@ -375,7 +375,7 @@ impl Node {
         state.parts.get(&id).and_then(|held| Some((held.part.clone()?, held.lineage.clone()))).ok_or_else(ended)
     }
 
-    /// It keeps the part's files, even if the part is removed.
+    /// It keeps the shard's files, even if the shard is removed.
     pub(super) fn stay(&self, id: ClusterId) -> Result<Arc<Stay>> {
         self.state.lock().parts.get(&id).map(|held| held.stay.clone()).ok_or_else(ended)
     }
@@ -395,7 +395,7 @@ impl Node {
         self.started.notify_one();
     }
 
-    /// Reports a part's states. It counts as ended only once its output is in the object store, or comes with the record.
+    /// Reports a shard's states. It counts as ended only once its output is in the object store, or comes with the record.
     async fn follow(
         self: Arc<Self>,
         id: ClusterId,
@@ -469,11 +469,11 @@ impl Node {
             && let Some((output, _room)) = self.inline_output(id).await
         {
             self.state.lock().report(id, PartState::Ended(record, Some(output)));
-            // Until the part is removed.
+            // Until the shard is removed.
             return std::future::pending().await;
         }
         self.state.lock().report(id, PartState::Uploading);
-        // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
+        // Shards' warp logs are the same, but after a failure there is no knowing which shard is left.
         let keep_warps = lineage.keeping.has_warps() && (lineage.part == 0 || has_failed);
         for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {
             let mut handed_in = self.hand_in(id, lineage.part, kind).await;
@@ -510,7 +510,7 @@ impl Node {
         self.state.lock().report(id, PartState::Ended(record, None));
     }
 
-    /// Says whether the part had any.
+    /// Says whether the shard had any.
     async fn drop_evidence(&self, id: ClusterId) -> bool {
         let Ok(stay) = self.stay(id) else { return false };
         tokio::fs::remove_dir_all(stay.folder.join(lockstep_evidence::FOLDER)).await.is_ok()
@@ -540,7 +540,7 @@ impl Node {
         }
     }
 
-    /// Forgets a part at once. The future ends its guests, and deletes its folder unless somebody is reading that.
+    /// Forgets a shard at once. The future ends its guests, and deletes its folder unless somebody is reading that.
     pub(super) fn remove(&self, id: ClusterId) -> impl Future<Output = ()> + use<> {
         self.state.lock().remove(id)
     }

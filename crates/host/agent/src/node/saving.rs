@@ -1,4 +1,4 @@
-//! Saving a part for a caller, and making a prepared part from a snapshot.
+//! Saving a shard for a client, and making a prepared shard from a snapshot.
 
 use super::{Node, stay::Stay, streams};
 use crate::{
@@ -28,7 +28,7 @@ impl Node {
         Ok(file.into_std().await)
     }
 
-    /// A paused part's files and its snapshot, as two tar archives.
+    /// A paused shard's files and its snapshot, as two tar archives.
     pub(super) async fn saved(&self, id: ClusterId, team: &Team, lease: u64, lease_ms: u64) -> Result<ByteStream> {
         let ((part, lineage), snapshot) = (self.part(id)?, tempfile::tempfile_in(&self.data.work)?);
         part.command(Command::SaveRecording).await?;
@@ -42,14 +42,14 @@ impl Node {
         Ok(output.chain(saved::archive(saved::entry(Path::new(&name), bytes, snapshot))).boxed())
     }
 
-    /// The part has no prefix, so what a caller sent never becomes a kept trunk.
+    /// The shard has no prefix, so what a client sent never becomes a cached base run.
     pub(super) async fn restore_upload(self: &Arc<Self>, id: ClusterId, digest: &str, lease_ms: u64) -> Result<()> {
         let (stay, spec) = self.take_spec(id)?;
         let file = self.spooled(upload::checked(digest, self.client.download(&["files", digest], &()).await?)).await?;
         self.restore(&stay, spec, file, RestoreAs::Copy, lease_ms, async |_| Ok(())).await
     }
 
-    /// The controller hears of the part only after `finish`. [`ErrorKind::BadInput`] means that this host can never run it.
+    /// The controller hears of the shard only after `finish`. [`ErrorKind::BadInput`] means that this host can never run it.
     pub(super) async fn restore<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         stay: &Stay,

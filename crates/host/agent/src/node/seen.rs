@@ -1,4 +1,5 @@
-//! How far the agent has seen its farm's state get. It tells each leader, which so learns of a store that has gone back.
+//! How far the agent has seen its farm's state get. It tells each leader, which so learns of a store that has been
+//! rolled back.
 
 use lockstep_api::Position;
 use serde::{Deserialize, Serialize};
@@ -42,7 +43,7 @@ impl Seen {
         self.position.send_replace(Some(position));
     }
 
-    /// The note is not flushed, and a full disk may refuse it: other nodes remember too.
+    /// The marker file is not flushed, and a full disk may refuse it: other nodes remember too.
     pub async fn keep_noting(&self) -> Infallible {
         let (mut positions, mut noted) = (self.position.subscribe(), None);
         loop {

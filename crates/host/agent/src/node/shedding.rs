@@ -28,7 +28,7 @@ impl State {
         self.parts.iter().filter(|(_, held)| held.is_live() && held.shed.is_none()).map(|(id, held)| (*id, held))
     }
 
-    /// The parts of batches that are in a state, from the oldest on.
+    /// The shards of batches that are in a state, from the oldest on.
     fn sheddable(&self, state: &PartState) -> Vec<ClusterId> {
         let parts = self.live_parts().filter(|(_, held)| !held.lineage.steered && held.state == *state);
         let mut parts: Vec<_> = parts.map(|(id, held)| (held.since, id)).collect();
@@ -36,7 +36,7 @@ impl State {
         parts.into_iter().map(|(_, id)| id).collect()
     }
 
-    /// The youngest paused trunk that a part does not come from.
+    /// The youngest paused base run that a shard does not come from.
     fn trunk_beside(&self, spared: Option<ClusterId>) -> Option<ClusterId> {
         let is_kin = |id: &ClusterId| {
             spared.is_some_and(|spared| Arc::ptr_eq(&self.parts[id].lineage, &self.parts[&spared].lineage))
@@ -67,7 +67,7 @@ impl State {
         if !std::mem::take(&mut self.trunks).is_empty() || memory.free_bytes >= memory.reserve_bytes() / 4 {
             return None;
         }
-        // The controller weighs what callers' clusters hold.
+        // The controller weighs what clients' clusters hold.
         let has_company = held_bytes < memory.total_bytes / 4;
         self.shed(oldest?, if has_company { Cause::CrowdedOut } else { Cause::Outgrown })
     }
@@ -95,7 +95,7 @@ impl Node {
         }
     }
 
-    /// Ends another trunk for a batch's fork that does not fit, if nothing runs that would free the room in time.
+    /// Ends another base run for a batch's fork that does not fit, if nothing runs that would free the room in time.
     pub(super) async fn shed_for_fork(&self, source: ClusterId) -> bool {
         let part = {
             let state = &mut *self.state.lock();

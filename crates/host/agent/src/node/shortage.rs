@@ -1,7 +1,7 @@
 //! Keeps forks' copies from using up the host's memory.
 //!
 //! A copy is admitted on the little that it does not share with its source, and then grows. While memory is short, all
-//! running copies stand still but for one branch, which ends in time and frees its share, and one caller's fork, for which
+//! running copies stand still but for one branch, which ends in time and frees its share, and one client's fork, for which
 //! somebody is waiting. Standing still shows on no clock.
 
 use super::Node;
@@ -19,7 +19,7 @@ use std::{
 };
 
 pub const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// Callers' requests wait while a cluster stands still, so each stop is short.
+/// Clients' requests wait while a cluster stands still, so each stop is short.
 const STOP_FOR: Duration = Duration::from_millis(500);
 const STOP_LEASE_MS: u64 = 5000;
 
@@ -28,7 +28,7 @@ fn is_short(memory: Memory, growth_bytes: u64) -> bool {
     memory.free_bytes < memory.reserve_bytes() + growth_bytes
 }
 
-/// Kept trunks go well before anything has to stand still.
+/// Cached base runs go well before anything has to stand still.
 fn is_crowded(Memory { total_bytes, free_bytes }: Memory, growth_bytes: u64) -> bool {
     is_short(Memory { total_bytes, free_bytes: free_bytes / 2 }, growth_bytes)
 }
@@ -39,7 +39,7 @@ struct RunningCopy {
     memory_bytes: u64,
 }
 
-/// The batches' copies, and the callers'.
+/// The batches' copies, and the clients'.
 fn by_kind(copies: &[RunningCopy]) -> [impl Iterator<Item = &RunningCopy>; 2] {
     [false, true].map(|is_callers| copies.iter().filter(move |copy| copy.is_callers == is_callers))
 }

@@ -20,7 +20,7 @@ pub struct Stays {
 pub struct Stay {
     pub id: ClusterId,
     pub folder: PathBuf,
-    /// Cancelled as the agent forgets its part.
+    /// Cancelled as the agent forgets its shard.
     pub over: CancellationToken,
     taken: Taken,
 }

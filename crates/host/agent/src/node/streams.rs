@@ -1,4 +1,4 @@
-//! Streams for outside callers: commands, ports, logs, the warp log and a part's files.
+//! Streams for outside clients: commands, ports, logs, the warp log and a shard's files.
 
 use super::{
     Node,
@@ -40,7 +40,7 @@ use std::{
 use tokio::sync::{Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 
-/// How often a log that is being followed is brought up to date. Parts buffer their output, and each flush costs one
+/// How often a log that is being followed is brought up to date. Shards buffer their output, and each flush costs one
 /// of the warp log too.
 const FOLLOW_GAP: Duration = Duration::from_millis(20);
 /// With more followers than this, they take turns, so that together they cost no more.
@@ -73,7 +73,7 @@ fn admit(team: &Team, target: &Target) -> Result<Portion> {
 }
 
 impl Node {
-    /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
+    /// Opens the target, so that a refusal reaches the client, and then the WebSocket that carries it.
     pub(super) async fn open(&self, id: ClusterId, stream: u64, team: &Team, target: Target) -> Result<()> {
         let admitted = admit(team, &target)?;
         // The controller takes up a followed log again after a move.
@@ -103,7 +103,7 @@ impl Node {
                 awaits_caller = true;
                 deferred(part.clone(), async move { part.open(member, ChannelTarget::Exec { command }).await })
             }
-            // This is likely to be refused, which the caller is to hear as the answer to its request.
+            // This is likely to be refused, which the client is to hear as the answer to its request.
             Target::Exec { member, command } => {
                 channel(&part, part.open(member, ChannelTarget::Exec { command }).await?)
             }
@@ -114,7 +114,7 @@ impl Node {
             files => {
                 let kept = self.stay(id)?;
                 let folder = kept.folder.clone();
-                // A part that has been aborted takes no commands, and its files are complete. Nor does a fenced one.
+                // A shard that has been aborted takes no commands, and its files are complete. Nor does a fenced one.
                 match files {
                     Target::Departure => {}
                     Target::Warps | Target::Core { .. } | Target::Files { .. } | Target::Recording => {
@@ -207,7 +207,7 @@ async fn carry(
     }
 }
 
-/// The part may have warped on until it took the copy, and no warp may be seen before it is logged.
+/// The shard may have warped on until it took the copy, and no warp may be seen before it is logged.
 async fn extract(part: &Part, team: &Team, member: u16, what: Extract) -> Result<ByteStream> {
     let [copy] = crate::room::lend(team, [part.extract(member, what).await?])?;
     let _ = part.command(Command::Status).await;
@@ -259,7 +259,7 @@ fn frames_of(output: Lingering) -> BoxStream<'static, Frame> {
     frames.boxed()
 }
 
-/// A part's folder as a tar archive, without the warp log.
+/// A shard's folder as a tar archive, without the warp log.
 pub fn output(folder: PathBuf, kept: KeepPasses) -> ByteStream {
     pipe(move || output_pieces(folder, kept, true))
 }
@@ -273,7 +273,7 @@ pub fn write_output(folder: &Path, kept: KeepPasses, mut into: impl Write) -> io
 }
 
 fn output_pieces(folder: PathBuf, kept: KeepPasses, has_results: bool) -> io::Result<Box<dyn Pieces>> {
-    // A part that could not start has none. Making it here could bring back one that has just been removed.
+    // A shard that could not start has none. Making it here could bring back one that has just been removed.
     if !folder.try_exists()? {
         return Ok(Box::new([Ok(upload::END.to_vec())].into_iter()));
     }

@@ -1,4 +1,5 @@
-//! Fetching from other agents: a large upload or a stored trunk, as [`lockstep_api::swarm`] has it, or the snapshot of a part that moves.
+//! Fetching from other agents: a large upload or a stored base run, as [`lockstep_api::swarm`] has it, or the snapshot
+//! of a shard that moves.
 
 use crate::peer::Network;
 use futures_util::{FutureExt, TryStreamExt, future::try_join_all};
@@ -122,7 +123,7 @@ impl Swarm {
         Arriving { digest, spool: self.offer(&file), file, bytes, chunks, has: Mutex::default(), is_only_with_peers }
     }
 
-    /// Lets the hosts that wait for a stored trunk have it from here, if it is large.
+    /// Lets the hosts that wait for a stored base run have it from here, if it is large.
     pub async fn announce(&self, name: &str, file: File, bytes: u64) -> Result<()> {
         let whole = self.expect(name, file, bytes, true);
         if whole.chunks.len() > 1 {
@@ -133,7 +134,7 @@ impl Swarm {
         Ok(())
     }
 
-    /// Gives a stored trunk that other agents have lately written or fetched. Only its seal shows that it is whole.
+    /// Gives a stored base run that other agents have lately written or fetched. Only its seal shows that it is whole.
     pub async fn fetch_announced(&self, name: &str, bytes: u64, folder: &Path) -> Result<Option<File>> {
         let arriving = self.expect(name, tempfile::tempfile_in(folder)?, bytes, true);
         if arriving.chunks.len() > 1 {

@@ -17,7 +17,7 @@ const BUSY_CORES: f64 = 0.8;
 /// A cheap spell may be over, and a cluster that waits cannot show that. So none counts as taking less than this share of the median's time.
 const LEAST_PACE: f64 = 2.0 / 3.0;
 
-/// A part's place in the run queue.
+/// A shard's position in the run queue.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     limit_ns: u64,
@@ -77,7 +77,7 @@ fn deal(turns: &mut [&mut Turn], cores: usize, passed_ns: u64) -> Vec<bool> {
 }
 
 impl State {
-    /// The parts that are to pause, and those that are to go on.
+    /// The shards that are to pause, and those that are to go on.
     fn next_turns(&mut self, cores: usize) -> [Vec<Part>; 2] {
         let (mut turns, mut parts, mut other_cores) = (Vec::new(), Vec::new(), 0.0);
         for held in self.parts.values_mut() {
@@ -110,14 +110,14 @@ impl Node {
         loop {
             tokio::time::sleep(CHECK_EVERY).await;
             let [to_pause, to_resume] = self.state.lock().next_turns(self.agent.cores);
-            // A part that has ended refuses, and needs no turn.
+            // A shard that has ended refuses, and needs no turn.
             hand_over(to_pause.iter().map(|part| part.command(Command::Pause))).await;
             hand_over(to_resume.iter().map(|part| part.command(Command::Resume { until_ns: None }))).await;
         }
     }
 }
 
-/// A part that is stuck still gets its commands in order, and must not hold up the others.
+/// A shard that is stuck still gets its commands in order, and must not hold up the others.
 async fn hand_over(commands: impl IntoIterator<Item: Future>) {
     let _ = tokio::time::timeout(CHECK_EVERY, join_all(commands)).await;
 }

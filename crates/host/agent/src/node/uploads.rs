@@ -1,4 +1,4 @@
-//! Handing in what parts leave, and sending whatever is too large for the link. A slow store may take any time over it.
+//! Handing in what shards leave, and sending whatever is too large for the link. A slow store may take any time over it.
 
 use super::{Node, streams};
 use crate::part::RESULTS_FOLDER;
@@ -32,7 +32,7 @@ pub(super) enum Destination<'a> {
     Parcel(&'a [&'a str]),
     /// An object, and its size.
     Store(&'a Object, u64),
-    /// A part's files, and whether its cluster is a batch's, and so can run again.
+    /// A shard's files, and whether its cluster is a batch's, and so can run again.
     Results(&'a Object, bool),
 }
 
@@ -41,7 +41,7 @@ impl Node {
         self.state.lock().parts.get(&id).map(|held| held.kept).unwrap_or_default()
     }
 
-    /// An ended part's output, compressed, if it can travel with the record. The permit must last as long as the part.
+    /// An ended shard's output, compressed, if it can travel with the record. The permit must last as long as the shard.
     pub(super) async fn inline_output(&self, id: ClusterId) -> Option<(Bytes, OwnedSemaphorePermit)> {
         let (stay, kept) = (self.stay(id).ok()?, self.kept(id));
         let pack = move || {
@@ -72,7 +72,7 @@ impl Node {
             .because("its `results` are left out, since the agent's notice was too short for them"))
     }
 
-    /// Waits until the agent's notice is nearly over, and says whether a part's results would take the output's time.
+    /// Waits until the agent's notice is nearly over, and says whether a shard's results would take the output's time.
     async fn are_results_too_late(&self, folder: &Path) -> bool {
         self.last_call.cancelled().await;
         let files = WalkDir::new(folder.join(RESULTS_FOLDER)).into_iter().flatten();

@@ -1,4 +1,4 @@
-//! Outside callers: their commands, their leases, and what they wait for.
+//! Outside clients (*callers* in the code): their commands, their leases, and what they wait for.
 
 use super::{
     Books, Flow, Turns,
@@ -19,7 +19,7 @@ use std::{
     mem,
 };
 
-/// Leases and channels together, in one part.
+/// Leases and channels together, in one shard.
 const MAX_CALLERS: usize = 4096;
 /// So that a flood of requests cannot keep guests from their turns.
 const REQUESTS_PER_ROUND: usize = 64;
@@ -31,13 +31,14 @@ pub struct Callers {
     visitors: BTreeSet<u64>,
     /// Those that wait for the barrier to grant a hold.
     entering: Vec<Entering>,
-    /// Those that wait for this part to reach the fork's stop.
+    /// Those that wait for this shard to reach the fork's stop.
     forks: Vec<ForkRequest>,
     /// Those that wait for a step to end.
     stages: Vec<super::handle::StageStop>,
     /// Those that wait for it to reach a stop, to have its status there.
     early: Vec<(u64, Responder<Answer>)>,
-    /// Those that wait to be told the cluster's reading, with their holds. A part that is bound by its vote may be far behind.
+    /// Those that wait to be told the cluster's reading, with their holds. A shard that is bound by its vote may be far
+    /// behind.
     unread: Vec<(u64, AtReading, Responder<Answer>)>,
     /// Those that have ended a hold, and wait for a check of the members' files to begin.
     unchecked: Vec<Release>,
@@ -52,7 +53,7 @@ pub struct Callers {
     obeyed: VecDeque<u64>,
 }
 
-/// What becomes of a hold once its caller has been told the reading.
+/// What becomes of a hold once its client has been told the reading.
 enum AtReading {
     /// It ends at once if nobody hears of it.
     Begins,
@@ -66,7 +67,7 @@ enum AtReading {
 struct Lease {
     /// It keeps the cluster still for a fork. Otherwise it is a hold.
     is_fork_stop: bool,
-    /// It lets a cluster warp that a caller has sent on to some time.
+    /// It lets a cluster warp that a client has sent on to some time.
     yields: bool,
     /// As it was last granted or renewed.
     lease_ms: u64,
@@ -74,7 +75,7 @@ struct Lease {
     expiry_real_ns: u64,
 }
 
-/// The holds on a part that is moving.
+/// The holds on a shard that is moving.
 #[derive(Serialize, Deserialize)]
 pub struct Holds {
     leases: BTreeMap<u64, Lease>,
@@ -90,7 +91,7 @@ impl Holds {
     }
 }
 
-/// The end of a hold. What its caller saw may rest on any member's files, so it holds on until those are found whole.
+/// The end of a hold. What its client saw may rest on any member's files, so it holds on until those are found whole.
 pub struct Release {
     clock_ns: u64,
     answer: Responder<Answer>,
@@ -180,14 +181,14 @@ impl Callers {
         self.unchecked.extend(answer.map(|answer| Release { clock_ns, answer }));
     }
 
-    /// Every part has found its files whole.
+    /// Every shard has found its files whole.
     pub fn end_check(&mut self, books: &mut Books) -> Flow {
         books.log.flush()?;
         self.in_check.drain(..).for_each(Release::confirm);
         Ok(())
     }
 
-    /// Those that still wait as the part ends.
+    /// Those that still wait as the shard ends.
     pub fn take_releases(&mut self) -> Vec<Release> {
         self.in_check.drain(..).chain(self.unchecked.drain(..)).collect()
     }
@@ -204,7 +205,7 @@ impl Callers {
         self.leases.get(&lease).is_some_and(|lease| !lease.is_fork_stop)
     }
 
-    /// Answers about holds if this part has the present reading, and returns whether any caller still waits for that.
+    /// Answers about holds if this shard has the present reading, and returns whether any client still waits for that.
     pub fn tell_reading(&mut self, books: &mut Books) -> bool {
         let clock_ns = books.now_ns();
         if !books.barrier.is_awake() {
@@ -234,7 +235,7 @@ impl Callers {
         Ok(())
     }
 
-    /// Leaves the end of a fork stop to a move, unless that would lose something that a caller has asked for.
+    /// Leaves the end of a fork stop to a move, unless that would lose something that a client has asked for.
     pub fn give_way_to_move(&mut self, books: &Books, fork_stop: u64) -> Result<(), Error> {
         let control = &books.world.control;
         if !control.has_fork_stop(fork_stop) || books.world.plan.part == 0 && !self.leases.contains_key(&fork_stop) {
@@ -269,7 +270,7 @@ impl Callers {
         } = holds;
     }
 
-    /// The leader has answered renewals while the part was fenced.
+    /// The leader has answered renewals while the shard was fenced.
     pub fn restart_holds(&mut self) {
         self.leases.values_mut().for_each(|lease| lease.expiry_real_ns = expiry_after(lease.lease_ms));
     }
@@ -289,7 +290,7 @@ impl Callers {
                 Request::ForkStopAtStage(stop) => self.stages.push(stop),
                 Request::Fork(fork) => self.forks.push(fork),
                 Request::Open(open) if books.world.plan.part == 0 => self.knock(books, open),
-                // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.
+                // Shard 0 may have told this client of a resume or a restart that this shard has yet to hear of.
                 Request::Open(open) => books.ask(StopReason::Tick, Some(Waiter::Opener(open))),
                 Request::Extract(request) => books.ask_after_check(Waiter::Extractor(request)),
                 Request::Channel { channel, act } => {
@@ -472,7 +473,7 @@ impl Callers {
         }
     }
 
-    /// Serves callers whose wait is over, and returns whether there were any.
+    /// Serves clients whose wait is over, and returns whether there were any.
     pub fn serve_waiting(&mut self, books: &mut Books, turns: &mut Turns) -> Flow<bool> {
         let enter = (!self.entering.is_empty() || books.channels.is_any_waking()) && books.barrier.hold_granted();
         if enter {
@@ -521,7 +522,7 @@ impl Callers {
         Ok(enter)
     }
 
-    /// A fork whose stop this part has reached, or whose caller is gone.
+    /// A fork whose stop this shard has reached, or whose client is gone.
     pub fn next_fork(&mut self, world: &World) -> Option<ForkRequest> {
         let ready = |fork: &ForkRequest| fork.lease <= world.control.last_fork_stop() || fork.is_abandoned();
         self.forks.iter().position(ready).map(|position| self.forks.remove(position))

@@ -1,4 +1,5 @@
-//! When a part must have ended. Its own thread cannot see to that: the stop that ends it needs every peer, and its guests' answers.
+//! When a shard must have ended. Its own thread cannot see to that: the stop that ends it needs every peer, and its
+//! guests' answers.
 
 use super::real_ns;
 use lockstep_record::Cause;
@@ -40,7 +41,7 @@ impl Deadline {
         self.0.lock().cancel.is_some()
     }
 
-    /// The part has its ending, and may take its time over its results.
+    /// The shard has its ending, and may take its time over its results.
     pub fn meet(&self) {
         self.0.lock().excused_until_ns = u64::MAX;
     }

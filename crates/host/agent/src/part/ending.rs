@@ -1,4 +1,4 @@
-//! The end of a part: its results, its last files and its record.
+//! The end of a shard: its results, its last files and its record.
 
 use super::{
     Books, Flow, PartRunner, Peering, Turns,
@@ -92,7 +92,7 @@ impl PartRunner {
         endpoint.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);
         endpoint.state.send_replace(State::Ended(record));
         if let Some((peering, farewells, releases)) = parting {
-            // What these callers are to hear may rest on other parts' files, and a goodbye shows that those were whole.
+            // What these clients are to hear may rest on other shards' files, and a goodbye shows that those were whole.
             let has_callers = !(farewells.is_empty() && releases.is_empty());
             if peering.close(|| answer_unless_removed(endpoint) && has_callers) {
                 farewells.into_iter().for_each(Farewell::say);
@@ -104,13 +104,13 @@ impl PartRunner {
         }
     }
 
-    /// Lets go of the guests, and of all else that an ended part does not need.
+    /// Lets go of the guests, and of all else that an ended shard does not need.
     fn into_peering(self) -> Peering {
         self.peering
     }
 }
 
-/// Deals with the requests that an ended part has got, and returns whether it is still wanted.
+/// Deals with the requests that an ended shard has got, and returns whether it is still wanted.
 fn answer_unless_removed(endpoint: &PartEndpoint) -> bool {
     match &*endpoint.state.borrow() {
         State::Ended(record) => answer_with(Some(record), endpoint),

@@ -31,7 +31,7 @@ const CHECK_GAP: Duration = Duration::from_millis(20);
 /// Of what commands print, which waits in memory. Those that run together share it, as if they were at least 16.
 const PRINTED_BYTES: usize = 64 << 20;
 const ALL_BYTES: usize = 256 << 20;
-/// The store and the caller may keep their copies of the evidence on the same disk, and the verdict needs room there too.
+/// The store and the client may keep their copies of the evidence on the same disk, and the verdict needs room there too.
 const SHARE_OF_DISK: usize = 4;
 
 pub(super) struct Inquiry {
@@ -39,7 +39,7 @@ pub(super) struct Inquiry {
     copy: Result<(NewCopy, TempDir), String>,
     /// Of the members that have a command, and have ever been on.
     slots: Vec<usize>,
-    /// The failed part's.
+    /// The failed shard's.
     folder: PathBuf,
 }
 

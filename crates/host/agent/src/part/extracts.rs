@@ -17,7 +17,7 @@ use std::fs::File;
 const MAX_COPYING_TURNS: usize =
     (MAX_COPIED_BYTES as usize / MAX_CHUNK_BYTES + MAX_COPIED_ENTRIES) / COPIED_CHUNKS_PER_TURN + 2;
 
-/// Serves a caller at a stop.
+/// Serves a client at a stop.
 pub fn serve(books: &mut Books, turns: &mut Turns, ExtractRequest { member, what, answer }: ExtractRequest) -> Flow {
     let Some(slot) = books.world.slot_of(member) else { return Ok(()) };
     let file = match what {

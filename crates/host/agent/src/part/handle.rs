@@ -1,4 +1,4 @@
-//! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
+//! The handle that the rest of the agent holds on a shard. Its futures need no particular runtime.
 
 use super::PartSpec;
 use super::deadline::{Deadline, Due};
@@ -25,7 +25,7 @@ use std::{
 };
 use tokio::sync::{oneshot, watch};
 
-/// Where the warp log is, in a part's folder.
+/// Where the warp log is, in a shard's folder.
 pub const WARPS_FOLDER: &str = "warps";
 
 /// One copy that a fork makes. It runs on the same hosts as its source.
@@ -56,7 +56,7 @@ pub struct Gauges {
 }
 
 impl Gauges {
-    /// The real time for which the part has had nothing to do. It does not lag, and a wait for a core is not part of it.
+    /// The real time for which the shard has had nothing to do. It does not lag, and a wait for a core is not part of it.
     pub fn idle(&self) -> Duration {
         let (slept, since) = *self.sleep.lock();
         slept + since.map_or(Duration::ZERO, |since| since.elapsed())
@@ -92,7 +92,7 @@ pub(crate) enum ChannelAct {
     InputEnd,
     /// A connection's client has gone, after the end of its input.
     Desert,
-    /// The caller has taken this many bytes of output.
+    /// The client has taken this many bytes of output.
     Taken(u32),
     /// Ends the channel for this reason.
     Close(String),
@@ -139,7 +139,7 @@ impl ForkRequest {
     }
 }
 
-/// What a part's thread shares with its callers.
+/// What a shard's thread shares with its callers.
 pub(crate) struct Mailbox {
     requests: mpsc::Sender<Request>,
     /// Ends the thread's sleep.
@@ -152,7 +152,7 @@ pub(crate) struct Mailbox {
 }
 
 impl Mailbox {
-    /// A request to a part that has ended is dropped, with its answer.
+    /// A request to a shard that has ended is dropped, with its answer.
     pub fn post(&self, request: Request) {
         let _ = self.requests.send(request);
         self.bell.ring();
@@ -162,7 +162,7 @@ impl Mailbox {
         self.bell.ring();
     }
 
-    /// Sleeps until a caller or one of `others` has something to say.
+    /// Sleeps until a client or one of `others` has something to say.
     pub fn sleep<'a>(&'a self, others: impl IntoIterator<Item = PollFd<'a>>, timeout: Option<Duration>) {
         let mut fds = vec![self.bell.poll_fd()];
         fds.extend(others);
@@ -175,7 +175,7 @@ impl Mailbox {
         }
     }
 
-    /// It blames no member, since a part is also removed when another has lost one.
+    /// It blames no member, since a shard is also removed when another has lost one.
     pub(super) fn removal(&self) -> Option<Ending> {
         self.removed.load(Ordering::Relaxed).then(|| Ending::failure(Cause::Aborted, "the cluster was removed"))
     }
@@ -202,7 +202,7 @@ impl Drop for Owner {
     }
 }
 
-/// A running part. It is removed, with its guests, when the last clone is dropped.
+/// A running shard. It is removed, with its guests, when the last clone is dropped.
 #[derive(Clone)]
 pub struct Part {
     owner: Arc<Owner>,
@@ -246,7 +246,7 @@ impl Part {
         })
     }
 
-    /// Once the part has ended, only [`Command::Record`] still works.
+    /// Once the shard has ended, only [`Command::Record`] still works.
     pub async fn command(&self, command: Command) -> Result<Answer, Error> {
         if let Command::CutOff { reason } = &command {
             self.owner.0.deadline.cancel(reason);
@@ -254,12 +254,12 @@ impl Part {
         self.ask(|answer| Request::Command(command, answer)).await
     }
 
-    /// Answers [`Answer::At`] with the cluster's present reading, which a part's own status may be far behind.
+    /// Answers [`Answer::At`] with the cluster's present reading, which a shard's own status may be far behind.
     pub async fn reading(&self) -> Result<Answer, Error> {
         self.ask(Request::Reading).await
     }
 
-    /// Makes its files current, which those of an ended part are. It fails if they have no room.
+    /// Makes its files current, which those of an ended shard are. It fails if they have no room.
     pub(crate) async fn write_out(&self) -> Result<(), Error> {
         match self.ask(Request::WriteOut).await {
             Err(Error::Ended) => Ok(()),
@@ -277,7 +277,7 @@ impl Part {
         self.owner.0.forgoes_evidence.store(true, Ordering::Relaxed);
     }
 
-    /// Stops a part that should have ended long since, and says why it should.
+    /// Stops a shard that should have ended long since, and says why it should.
     pub fn stop_if_overdue(&self) -> Option<(Cause, String)> {
         let Due { cause, reason, .. } = self.owner.0.deadline.missed()?;
         self.owner.0.remove();
@@ -288,12 +288,12 @@ impl Part {
         self.owner.0.deadline.missed().is_some()
     }
 
-    /// The sender closes when the part's thread is gone.
+    /// The sender closes when the shard's thread is gone.
     pub fn state(&self) -> watch::Receiver<State> {
         self.state.clone()
     }
 
-    /// Whether it is paused, or would be but for callers' commands, connections and holds.
+    /// Whether it is paused, or would be but for clients' commands, connections and holds.
     pub fn rests(&self) -> watch::Receiver<bool> {
         self.rests.clone()
     }
@@ -306,25 +306,25 @@ impl Part {
         &self.owner.0.awaited
     }
 
-    /// Makes all these copies of this part, or none. Call it on every part, with the lease that
+    /// Makes all these copies of this shard, or none. Call it on every shard, with the lease that
     /// [`Command::ForkStop`] gave. A copy ends as failed unless it gets [`Command::Commit`] within `lease_ms`.
     pub async fn fork(&self, lease: u64, copies: Vec<CopySpec>, lease_ms: u64) -> Result<Vec<Part>, Error> {
         self.ask(|answer| Request::Fork(ForkRequest { lease, lease_ms, target: ForkTarget::Copies(copies, answer) }))
             .await
     }
 
-    /// Like a [fork](Self::fork), whose copy is a snapshot in this empty file. It returns once the part may go on.
+    /// Like a [fork](Self::fork), whose copy is a snapshot in this empty file. It returns once the shard may go on.
     pub async fn save(&self, lease: u64, lease_ms: u64, to: File, key: Option<Key>) -> Result<Saving, Error> {
         self.ask(|answer| Request::Fork(ForkRequest { lease, lease_ms, target: ForkTarget::File(to, key, answer) }))
             .await
     }
 
-    /// Opens a stream into one of this part's members. No warp happens while it is open.
+    /// Opens a stream into one of this shard's members. No warp happens while it is open.
     pub async fn open(&self, member: u16, to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
         self.ask(|answer| Request::Open(OpenRequest { member, to, visits: true, answer })).await
     }
 
-    /// The same for a stream that leaves it to its caller's hold to run a paused cluster.
+    /// The same for a stream that leaves it to its client's hold to run a paused cluster.
     pub async fn open_in_hold(&self, member: u16, to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
         self.ask(|answer| Request::Open(OpenRequest { member, to, visits: false, answer })).await
     }
@@ -333,12 +333,12 @@ impl Part {
         self.ask(|answer| Request::Fence(Box::new(FenceRequest { role, answer }))).await
     }
 
-    /// Takes something out of one of this part's members. The run goes on as if nobody had asked.
+    /// Takes something out of one of this shard's members. The run goes on as if nobody had asked.
     pub async fn extract(&self, member: u16, what: Extract) -> Result<File, Error> {
         self.ask(|answer| Request::Extract(ExtractRequest { member, what, answer })).await
     }
 
-    /// Ends the part, and waits until it has let go of its guests and its files. Its peers see the cluster fail.
+    /// Ends the shard, and waits until it has let go of its guests and its files. Its peers see the cluster fail.
     pub async fn remove(&self) {
         self.owner.0.remove();
         let _ = self.state().wait_for(|_| false).await;

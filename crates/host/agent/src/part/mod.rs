@@ -1,4 +1,5 @@
-//! The thread that runs one host's part of a cluster. While it runs, its guests are all parked.
+//! The thread that runs one host's shard of a cluster, which the code calls a *part*. While it runs, its guests are all
+//! parked.
 //!
 //! [`PartRunner`] owns one type for each job, and `run` has the loop that calls them. Each uses only those above it:
 //!
@@ -6,9 +7,9 @@
 //! |---|---|
 //! | [`Books`] | all that a guest's words can change: the world, the barrier and its log, the recording, the output |
 //! | [`Turns`] | the guests, their shared page and their cores |
-//! | [`Peering`] | the streams to the cluster's other parts |
+//! | [`Peering`] | the streams to the cluster's other shards |
 //! | [`Upkeep`] | the chores that go by real time |
-//! | [`Callers`] | outside callers' leases, and those who wait |
+//! | [`Callers`] | outside clients' leases, and those who wait |
 //!
 //! A stop, a fork and the end need several of them at once, and borrow them for that long.
 
@@ -47,7 +48,7 @@ use peering::Peering;
 use turns::Turns;
 use upkeep::Upkeep;
 
-/// The folder of a part's that has its members' `results`.
+/// The folder of a shard's that has its members' `results`.
 pub(crate) const RESULTS_FOLDER: &str = "results";
 
 pub(crate) struct PartRunner {

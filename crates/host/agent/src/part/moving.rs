@@ -1,4 +1,4 @@
-//! A part whose cluster is being moved: journal/moving-clusters.md.
+//! A shard whose cluster is being moved: journal/moving-clusters.md.
 //!
 //! It is *fenced*: its thread waits here, so it runs no guest, hears no peer and ends no hold. No lease ends that.
 //! Only a [`Fence`] lets it go on, and otherwise it waits until it is removed.
@@ -20,7 +20,7 @@ use std::{
 };
 use tokio::sync::oneshot;
 
-/// What a part keeps when it moves, though a fork leaves it behind.
+/// What a shard keeps when it moves, though a fork leaves it behind.
 #[derive(Serialize, Deserialize)]
 pub struct Remainder {
     fork_stop: u64,
@@ -31,7 +31,7 @@ pub struct Remainder {
 }
 
 pub(crate) enum Role {
-    /// The part has run on this host, and stands at this fork stop.
+    /// The shard has run on this host, and stands at this fork stop.
     Old { fork_stop: u64 },
     /// It has just been restored.
     New { remainder: Remainder, replay: Option<Arc<Replay>> },
@@ -48,7 +48,7 @@ enum Order {
     Lift(Option<(Arc<str>, Vec<PeerHost>)>),
 }
 
-/// The only way to a fenced part.
+/// The only way to a fenced shard.
 #[derive(Clone)]
 pub struct Fence {
     orders: mpsc::Sender<Order>,
@@ -73,7 +73,7 @@ impl Fence {
         self.order(Order::Lift(None));
     }
 
-    /// Each of these hosts' parts must be given the same name, which no other cluster has had.
+    /// Each of these hosts' shards must be given the same name, which no other cluster has had.
     pub fn lift_among(self, name: Arc<str>, hosts: Vec<PeerHost>) {
         self.order(Order::Lift(Some((name, hosts))));
     }
@@ -120,7 +120,7 @@ impl PartRunner {
         Ok(self.upkeep.set_running(&mut self.books, &mut self.turns, is_running)?)
     }
 
-    /// The outer error ends the part.
+    /// The outer error ends the shard.
     fn save_to_move(
         &mut self,
         endpoint: &PartEndpoint,

@@ -1,4 +1,4 @@
-//! Carrying the barrier's messages to and from the cluster's other parts, and waiting for them.
+//! Carrying the barrier's messages to and from the cluster's other shards, and waiting for them.
 
 use super::{Flow, Mailbox, real_ns, seating::Seating};
 use crate::{
@@ -20,7 +20,7 @@ pub struct Peering {
 }
 
 impl Peering {
-    /// For a part that is moving here, which meets its peers only once the move is decided.
+    /// For a shard that is moving here, which meets its peers only once the move is decided.
     pub fn none() -> Self {
         Self { peers: Peers::none(), spin_wait: SpinWait::default(), is_spread: false }
     }
@@ -32,7 +32,7 @@ impl Peering {
         } else {
             let network =
                 host.0.network.as_ref().ok_or_else(|| io::Error::other("this agent has no link to others"))?;
-            // A caller's cluster cannot run again, so its streams must not give up on a host before the leader does.
+            // A client's cluster cannot run again, so its streams must not give up on a host before the leader does.
             let more = if plan.steered { plan.episode.patience() } else { Duration::ZERO };
             let patience = if patience.is_zero() { patience } else { patience + more };
             let mut peers =
@@ -62,12 +62,12 @@ impl Peering {
         self.peers.flush().map_err(|lost| Ending::failure(lost.blame(), lost))
     }
 
-    /// The part has had something else to do.
+    /// The shard has had something else to do.
     pub fn note_busy(&mut self) {
         self.spin_wait.interrupted();
     }
 
-    /// Waits until `until_real_ns` at most, for a peer or a caller.
+    /// Waits until `until_real_ns` at most, for a peer or a client.
     pub fn wait(
         &mut self,
         mailbox: &Mailbox,

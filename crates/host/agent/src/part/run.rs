@@ -1,4 +1,4 @@
-//! A part's loop.
+//! A shard's loop.
 
 use super::{Flow, PartRunner, fork::Fork, handle::PartEndpoint, real_ns, stop::Stop};
 use lockstep_barrier::{Event, Packet};
@@ -13,10 +13,10 @@ impl PartRunner {
         }
     }
 
-    /// Makes the calling thread the part's.
+    /// Makes the calling thread the shard's.
     pub(super) fn begin(&mut self) -> Flow {
         self.turns.seating.sit()?;
-        // While time passes at the stock rate, the default slack of 50 µs would make every guest timer that late.
+        // While time passes at the real rate, the default slack of 50 µs would make every guest timer that late.
         rustix::thread::set_current_timer_slack(NonZero::new(1)).map_err(io::Error::from)?;
         // A guest wakes this thread just before it sleeps, and preempting it there would cost a third switch.
         lockstep_sandbox::set_preempting(false)?;
@@ -100,7 +100,7 @@ impl PartRunner {
             turns.seating.urgency.relax()?;
             let (lease, lease_ms) = (request.lease, request.lease_ms);
             Fork { host, books, turns, cancelled: &endpoint.mailbox.removed }.serve(request)?;
-            // However long the copying took, the source is still there to be read. Only the first part has the lease.
+            // However long the copying took, the source is still there to be read. Only the first shard has the lease.
             let _ = callers.renew(lease, lease_ms);
             served = true;
         }

@@ -1,4 +1,4 @@
-//! Setting a part up, and the life of its thread.
+//! Setting a shard up, and the life of its thread.
 
 use super::{
     Books, Callers, Flow, PartRunner, Peering, Turns, Upkeep,
@@ -10,7 +10,7 @@ use lockstep_record::Record;
 use lockstep_world::{Ending, Plan, World};
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
-/// Starts the thread of a part, which `make` builds there.
+/// Starts the thread of a shard, which `make` builds there.
 pub(crate) fn spawn(
     endpoint: PartEndpoint,
     make: impl FnOnce(Arc<Mailbox>) -> Flow<PartRunner> + Send + 'static,
@@ -75,7 +75,7 @@ impl PartRunner {
         Ok(runner)
     }
 
-    /// Gives a new part, or a copy, its own core, clock and log.
+    /// Gives a new shard, or a copy, its own core, clock and log.
     pub(super) fn without_guests(
         host: Host,
         peering: Peering,

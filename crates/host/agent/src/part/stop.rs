@@ -12,7 +12,7 @@ pub struct Stop<'a> {
     pub turns: &'a mut Turns,
     pub upkeep: &'a mut Upkeep,
     pub callers: &'a mut Callers,
-    /// Every part is at this reading, and each packet is at its receiver's part.
+    /// Every shard is at this reading, and each packet is at its receiver's shard.
     pub at_ns: u64,
 }
 
@@ -126,7 +126,7 @@ impl Stop<'_> {
         Ok(())
     }
 
-    /// Says what is wrong if the fault found nothing to act on in one of this part's members.
+    /// Says what is wrong if the fault found nothing to act on in one of this shard's members.
     fn apply(&mut self, fault @ Fault { action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
         if source == FaultSource::Episode && self.books.world.leaves_out(fault) {
             return Ok(None);

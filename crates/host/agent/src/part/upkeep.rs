@@ -87,7 +87,7 @@ impl Upkeep {
 
     pub fn set_running(&self, books: &mut Books, turns: &mut Turns, running: bool) -> io::Result<()> {
         self.count_real_time(books, running);
-        // Forks and kept trunks go by these figures. Whatever is amiss is found again at the member's next turn.
+        // Forks and cached base runs go by these figures. Whatever is wrong is found again at the member's next turn.
         for (slot, own) in turns.slots.iter_mut().enumerate() {
             if !running && own.memory.is_stale() {
                 let _ = own.measure_memory(&books.world, slot);
@@ -101,7 +101,7 @@ impl Upkeep {
     }
 }
 
-/// When the cluster reaches its limit of real time if it runs on. Part 0 keeps that for all.
+/// When the cluster reaches its limit of real time if it runs on. Shard 0 keeps that for all.
 fn real_limit(books: &Books) -> Option<Due> {
     let limit_ns = books.world.plan.episode.real_limit_ns.filter(|_| books.world.plan.part == 0)?;
     let reason = format!("it reached its limit of {} of real time", format_duration(limit_ns));

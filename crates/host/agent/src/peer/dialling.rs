@@ -1,6 +1,6 @@
-//! Making a connection without blocking, in spite of a cut.
+//! Making a connection without blocking, in spite of a network partition.
 //!
-//! TCP carries a connection that is up through a cut. One that is being made fails at the first sign of it.
+//! TCP carries a connection that is up through a network partition. One that is being made fails at the first sign of it.
 
 use rustix::{
     event::{PollFd, PollFlags},
@@ -15,13 +15,14 @@ use std::{
 };
 
 const PROBE_GAP: Duration = Duration::from_secs(3);
-/// A cut that lasts longer breaks a stream. A part may itself be stuck for two minutes before it gives up on a guest.
+/// A network partition that lasts longer breaks a stream. A shard may itself be stuck for two minutes before it gives
+/// up on a guest.
 pub const LONGEST_CUT: Duration = Duration::from_secs(150);
 const REDIAL_GAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 
 pub fn set_options(socket: &TcpStream) -> Result<()> {
     sockopt::set_tcp_nodelay(socket, true)?;
-    // A part that is bound by its vote sends nothing, and would never learn that its peer has closed.
+    // A shard that is bound by its vote sends nothing, and would never learn that its peer has closed.
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, PROBE_GAP)?;
     sockopt::set_tcp_keepintvl(socket, PROBE_GAP)?;

@@ -15,7 +15,7 @@ pub const MAX_GREETING_BYTES: usize = 1024;
 pub enum Frame<M = Message> {
     Greeting(Greeting),
     Message(M),
-    /// The sender's part has ended well, with its files whole, and the end of the stream that follows is no fault.
+    /// The sender's shard has ended well, with its files whole, and the end of the stream that follows is no fault.
     Goodbye,
     /// A leader's [`lockstep_api::link::knock`].
     Knock([u8; 8]),

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// Raised whenever frames or the barrier's messages change.
 const VERSION: u32 = 5;
 
-/// One part of a cluster, on one life of its agent.
+/// One shard of a cluster, on one life of its agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
     pub part: u16,

@@ -1,8 +1,8 @@
 //! The streams between the agents of one cluster.
 //!
 //! Each pair of a cluster's hosts has one TCP stream, so a slow cluster delays no other. The cluster's own thread
-//! reads and writes it without blocking. The later part dials, and the earlier part's [`Network`] hands the stream
-//! over once its greeting is checked. The greeting names the cluster, both parts and both incarnations, and proves
+//! reads and writes it without blocking. The later shard dials, and the earlier shard's [`Network`] hands the stream
+//! over once its greeting is checked. The greeting names the cluster, both shards and both incarnations, and proves
 //! knowledge of the farm's token. Off loopback, streams are inside TLS with certificates on both sides.
 
 mod chunks;

@@ -1,4 +1,4 @@
-//! One part's streams to the other parts of its cluster.
+//! One shard's streams to the other shards of its cluster.
 
 use super::{
     Network,
@@ -31,13 +31,13 @@ struct Link {
     /// None until the peer has dialled.
     stream: Option<Stream>,
     greeted: bool,
-    /// The peer has said goodbye. The stream stays open, since it waits to hear whether this part ends well too.
+    /// The peer has said goodbye. The stream stays open, since it waits to hear whether this shard ends well too.
     departed: bool,
     output: Vec<u8>,
     /// With an injected delay: when each frame at the end of `output` may go, and its length.
     held: VecDeque<(Instant, usize)>,
     held_bytes: usize,
-    /// For how long a cut leaves its stream whole, once that has greeted. It is cleared as the stream is told.
+    /// For how long a network partition leaves its stream whole, once that has greeted. It is cleared as the stream is told.
     longest_cut: Option<Duration>,
 }
 
@@ -156,7 +156,7 @@ impl Peers {
         Ok(peers)
     }
 
-    /// Has the streams outlast a cut of this length, in place of [`LONGEST_CUT`](super::LONGEST_CUT).
+    /// Has the streams outlast a network partition of this length, in place of [`LONGEST_CUT`](super::LONGEST_CUT).
     pub fn outlast(&mut self, longest_cut: Duration) {
         self.links.iter_mut().for_each(|link| link.longest_cut = Some(longest_cut));
     }
@@ -179,7 +179,7 @@ impl Peers {
         self.links.iter_mut().try_for_each(|link| link.flush().map_err(|cause| link.lost(cause)))
     }
 
-    /// Delivers every message that has arrived, with its sender's part, without waiting.
+    /// Delivers every message that has arrived, with its sender's shard, without waiting.
     pub fn receive(&mut self, mut deliver: impl FnMut(usize, Message)) -> Result<(), Lost> {
         let Some(network) = &self.network else { return Ok(()) };
         let mut fds: Vec<_> = self.poll_fds().collect();

@@ -1,4 +1,4 @@
-//! Decides when a part waits for its peers awake.
+//! Decides when a shard waits for its peers awake.
 //!
 //! Waking a halted core takes several times as long as a message between agents on one machine, and a busy spread
 //! cluster waits for such messages thousands of times a second. Staying awake pays only while waits are short and
@@ -6,13 +6,13 @@
 
 use std::ops::RangeInclusive;
 
-/// The longest that a part stays awake with nothing to do.
+/// The longest that a shard stays awake with nothing to do.
 const WATCH_NS: u64 = 500_000;
 /// A round of the loop takes about a microsecond, so one that took this long lost the core.
 const DISPLACED_NS: u64 = 100_000;
-/// How long a part sleeps through its waits after losing the core. It doubles until staying awake pays again.
+/// How long a shard sleeps through its waits after losing the core. It doubles until staying awake pays again.
 const REST_NS: RangeInclusive<u64> = 10_000_000..=2_000_000_000;
-/// Losing the core costs about as much as this many messages gain by finding the part awake.
+/// Losing the core costs about as much as this many messages gain by finding the shard awake.
 const CATCHES_PER_LOSS: u32 = 50;
 /// After this many long waits in a row, it no longer expects a short one.
 const MOST_HOPE: u8 = 4;
@@ -30,7 +30,7 @@ pub struct SpinWait {
 }
 
 impl SpinWait {
-    /// The part has nothing to do. Returns whether it should look again at once, in place of sleeping.
+    /// The shard has nothing to do. Returns whether it should look again at once, in place of sleeping.
     pub fn stay_awake(&mut self, real_ns: u64) -> bool {
         self.check_core(real_ns);
         let waited_ns = real_ns - *self.waiting_since_real_ns.get_or_insert(real_ns);
@@ -48,12 +48,12 @@ impl SpinWait {
         }
     }
 
-    /// The part has had work of its own.
+    /// The shard has had work of its own.
     pub fn interrupted(&mut self) {
         (self.waiting_since_real_ns, self.looked_real_ns) = (None, None);
     }
 
-    /// Returns whether the part has been awake, and has had its core, since it last looked.
+    /// Returns whether the shard has been awake, and has had its core, since it last looked.
     fn check_core(&mut self, real_ns: u64) -> bool {
         let Some(looked_ns) = self.looked_real_ns.take() else { return false };
         let displaced = real_ns - looked_ns > DISPLACED_NS;

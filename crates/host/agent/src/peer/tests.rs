@@ -22,7 +22,7 @@ fn agent(settings: Settings) -> (Network, PeerHost) {
     (Network::new(listener, settings).unwrap(), host)
 }
 
-/// Part 1 dials before part 0 has started.
+/// Shard 1 dials before shard 0 has started.
 fn pair(first: Settings, second: Settings) -> [Peers; 2] {
     let (networks, hosts): (Vec<_>, Vec<_>) = [first, second].into_iter().map(agent).unzip();
     let [dialler, listener] =
@@ -97,7 +97,7 @@ fn messages_cross_in_order_and_a_close_loses_none() {
             for (part, mut peers) in pair(settings.clone(), settings).into_iter().enumerate() {
                 let messages = &messages;
                 scope.spawn(move || {
-                    // Part 0 answers and closes at once, with most of its answer still unsent.
+                    // Shard 0 answers and closes at once, with most of its answer still unsent.
                     let first = if part == 0 { receive(&mut peers, messages.len()).unwrap() } else { messages.clone() };
                     first.iter().for_each(|message| peers.send(1 - part, message));
                     assert!(part == 0 || receive(&mut peers, messages.len()).unwrap() == *messages);

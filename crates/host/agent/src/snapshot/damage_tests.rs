@@ -67,7 +67,7 @@ fn rounds(usual: u64) -> impl Iterator<Item = (u64, SmallRng)> {
         .map(|seed| (seed, SmallRng::seed_from_u64(seed)))
 }
 
-/// The wait only ends a test that would hang, and the sender is gone if the part's thread has panicked.
+/// The wait only ends a test that would hang, and the sender is gone if the shard's thread has panicked.
 async fn ending(part: Part) -> Box<Record> {
     let mut states = part.state();
     let ended = tokio::time::timeout(Duration::from_secs(300), states.wait_for(|it| matches!(it, State::Ended(_))));
@@ -245,7 +245,7 @@ fn change_anything(snapshot: &mut Snapshot, to: &FrameWriter, trees: &Trees, dic
     snapshot.contents.guests = to.add_all(&postcard::to_stdvec(&guests).unwrap()[..]).unwrap();
 }
 
-/// A path has the names of fields and the places of items, between slashes.
+/// A path has the names of fields and the positions of items, between slashes.
 fn at_path<'a>(root: &'a mut Value, path: &str) -> &'a mut Value {
     path.split('/').fold(root, |value, step| match value {
         Value::Array(items) => &mut items[step.parse::<usize>().unwrap()],

@@ -1,4 +1,4 @@
-//! The file that holds a part and its guests: journal/snapshots.md.
+//! The file that holds a shard and its guests: journal/snapshots.md.
 //!
 //! | bytes | |
 //! |---|---|
@@ -56,7 +56,7 @@ pub struct Key(pub [u8; blake3::KEY_LEN]);
 /// What a snapshot says that it is. Check its episodes as any from outside.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
-    /// What the part was launched with, with its members as they were submitted.
+    /// What the shard was launched with, with its members as they were submitted.
     pub episode: Episode,
     /// The episode that gives this run from its boot.
     pub as_it_ran: Episode,
@@ -71,9 +71,9 @@ pub struct Summary {
 #[derive(Serialize, Deserialize)]
 struct Contents {
     build: String,
-    /// By their names in a part's folder.
+    /// By their names in a shard's folder.
     output: BTreeMap<String, Frames>,
-    /// The part's, as CBOR.
+    /// The shard's, as CBOR.
     state: Frames,
     /// [`Guests`], as postcard.
     guests: Frames,

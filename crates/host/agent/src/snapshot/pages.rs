@@ -75,7 +75,7 @@ fn sample(page: &[u8]) -> u64 {
 }
 
 impl<'a> Census<'a> {
-    /// Gives each page's offset, and its place among the unique ones unless it is all zeroes.
+    /// Gives each page's offset, and its position among the unique ones unless it is all zeroes.
     fn add(&mut self, file: &'a MemoryFile) -> io::Result<Vec<(u64, Option<usize>)>> {
         let data = file.data()?;
         let spans = data.iter().flat_map(|data| data.clone().step_by(FRAME_BYTES).map(|start| (start, data.end)));

@@ -50,7 +50,7 @@ impl Protocol {
         self.send(host, Body::Errand(news, window));
     }
 
-    /// Answers an errand that is done. What a caller has changed meanwhile still needs a wish, and then a grant.
+    /// Answers an errand that is done. What a client has changed meanwhile still needs a wish, and then a grant.
     pub(super) fn end_errand(&mut self, (holder, number): (usize, u64), vote: Local) -> Local {
         let Local { due_ns, due_may_lapse, awaiting, flight_until_ns, .. } = self.local;
         let vote = Local { due_ns, due_may_lapse, awaiting, flight_until_ns, ..vote };

@@ -186,7 +186,7 @@ impl Protocol {
         between.fold(token.lands_ns(), u64::max)
     }
 
-    /// Takes the reading toward the next event: at the stock rate, by a warp, or through a gap that needs none.
+    /// Takes the reading toward the next event: at the real rate, by a warp, or through a gap that needs none.
     pub(super) fn pass_time(&mut self, token: &Token) -> Outcome {
         let (now_ns, busy_until_ns) = (self.at.now_ns, token.busy_until_ns());
         let mut target_ns = self.earliest_ns(token).min(token.next_stop_ns());

@@ -24,7 +24,7 @@ use std::{collections::VecDeque, mem};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Tuning {
     pub base_ns: u64,
-    /// At the stock rate, the clock catches up on at most this much lag.
+    /// At the real rate, the clock catches up on at most this much lag.
     pub catch_up_ns: u64,
     /// A host that lacks this many warps, or this many bytes of packets, is sent them unasked.
     pub batch_warps: u64,
@@ -106,7 +106,7 @@ pub(crate) struct Protocol {
     /// What this host's members may do, as of the last step.
     window: Window,
     loan_until_ns: u64,
-    /// While time passes at the stock rate, where a stock clock would be, and the reading that it need not pass.
+    /// While time passes at the real rate, where a real clock would be, and the reading that it need not pass.
     pace: Option<(u64, u64)>,
     /// What has yet to go to the token's holder.
     asks: Vec<Stop>,

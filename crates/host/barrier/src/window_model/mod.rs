@@ -1,7 +1,7 @@
 //! Explores every order in which members can use their windows, in one lane and side by side, under the terms that the
 //! protocol gives their hosts.
 //!
-//! The protocol's own model has one member a host, and adds callers, errands and crashes.
+//! The protocol's own model has one member a host, and adds clients, errands and crashes.
 
 mod world;
 

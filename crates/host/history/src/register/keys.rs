@@ -19,7 +19,7 @@ const MAX_READS: usize = 20_000_000;
 #[derive(Default)]
 pub struct Registers {
     keys: IndexMap<String, Vec<(Id, Action)>>,
-    /// Of each operation: its key and its place there, unless it reads all.
+    /// Of each operation: its key and its position there, unless it reads all.
     places: Vec<Option<(usize, usize)>>,
     reads: usize,
 }
@@ -46,7 +46,7 @@ impl Checker for Registers {
             self.places.push(None);
             return Ok(false);
         }
-        // Such a pair would count as one value of one register, and a sound history would fail.
+        // Such a pair would count as one value of one register, and a valid history would fail.
         let pair = line.value.filter(|_| line.key.is_none() && line.function == Some("read")).and_then(|it| it.items());
         if pair.and_then(Itertools::collect_tuple).is_some_and(|(_, value): (_, crate::value::Value)| value.is_nil()) {
             return Err(

@@ -73,7 +73,7 @@ impl Dependencies {
         }
     }
 
-    /// Each node's place in a likely order of commits: that of the ends, but each after all that it must follow.
+    /// Each node's position in a likely order of commits: that of the ends, but each after all that it must follow.
     pub fn likely_order(&self, rules: Rules, operations: &Operations) -> Vec<u32> {
         let binds =
             EdgeFiltered::from_fn(&self.0, |edge| rules.shape == Shape::Any || *edge.weight() != Edge::ReadWrite);

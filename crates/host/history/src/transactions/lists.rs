@@ -22,16 +22,16 @@ const MAX_STEPS: usize = 500_000_000;
 const MAX_STRAY_READS: usize = 1000;
 /// How many orders of the unread appends are tried.
 const MAX_GUESSES: usize = 8;
-/// The place of an element that no read shows, and the writer of one that nobody appended.
+/// The position of an element that no read shows, and the writer of one that nobody appended.
 pub(super) const NONE: u32 = u32::MAX;
 
 #[derive(Clone, Copy)]
 pub(super) enum Action {
-    /// With its place in its key's list.
+    /// With its position in its key's list.
     Append { element: Atom, place: u32 },
     /// It saw so many of its key's list.
     Read { length: u32 },
-    /// It saw no prefix of that list. This is its place among the stray reads, if it was kept.
+    /// It saw no prefix of that list. This is its position among the stray reads, if it was kept.
     Stray(u32),
     /// A read that has no result.
     Unread,

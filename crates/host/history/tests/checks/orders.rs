@@ -1,4 +1,4 @@
-//! Small drawn histories get the verdict of a search of all orders, which knows nothing of graphs.
+//! Small random histories get the verdict of a search of all orders, which knows nothing of graphs.
 
 use crate::judge;
 use itertools::Itertools;

@@ -230,7 +230,7 @@ impl Image {
         };
         let config = archive::small_file(&**contents, config)?;
         let layers = layers.iter().map(|layer| contents.read(layer)).collect::<io::Result<Vec<_>>>()?;
-        // Only an agent checks the layers, so a damaged one that has been mended must not be found here again.
+        // Only an agent checks the layers, so a damaged one that has been fixed must not be found here again.
         let stamps = layers
             .iter()
             .flat_map(|it| it.get_ref().metadata())

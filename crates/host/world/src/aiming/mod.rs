@@ -1,7 +1,7 @@
 //! Faults that choose their targets when they come due.
 //!
 //! Each is a [`Hunt`]. It may first send errands to ask who has a role, or which pods there are. It then chooses, and
-//! hits its targets with plain faults and with further errands. The end of an errand is news, which all parts hear at one
+//! hits its targets with plain faults and with further errands. The end of an errand is news, which all shards hear at one
 //! stop, so all have the same hunts. Only the aimed fault is in the run's lineage: a replay derives the rest again.
 
 mod members;
@@ -383,7 +383,7 @@ impl World {
         self.take_steps(hunt, undoings, LAST_WORDS_BYTES, now_ns);
     }
 
-    /// A run whose fault could not be ended has not tested the recovery, so that is owed as the fault is.
+    /// A run whose fault could not be ended has not tested the recovery, so that is required as the fault is.
     fn conclude_undoing(&mut self, hunt: &mut Hunt, now_ns: u64) {
         if let Some(why) = Vec::from_iter(self.failures(hunt)).first() {
             let end =

@@ -32,7 +32,7 @@ impl OpenLines {
 }
 
 impl World {
-    /// The news in what one of this part's members has printed to a stream, or else in a whole line.
+    /// The news in what one of this shard's members has printed to a stream, or else in a whole line.
     pub fn hear_output(&mut self, slot: usize, stream: Option<Stream>, bytes: &[u8]) -> Vec<News> {
         if self.spec(slot).roles.values().all(|role| role.printed.is_none()) {
             return Vec::new();
@@ -46,7 +46,7 @@ impl World {
         news
     }
 
-    /// The news that one of this part's members has lost the roles that it had printed, since its command has ended.
+    /// The news that one of this shard's members has lost the roles that it had printed, since its command has ended.
     pub fn end_roles(&mut self, slot: usize) -> Vec<News> {
         self.members[slot].open_lines = OpenLines::default();
         let printed = self.spec(slot).roles.iter().filter(|(_, role)| role.printed.is_some());

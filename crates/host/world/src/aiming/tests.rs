@@ -1,4 +1,4 @@
-//! Drawn faults against members whose errands end late, fail or never end.
+//! Random faults against members whose errands end late, fail or never end.
 
 use super::super::{Asked, Plan, Power, World};
 use lockstep_device::{Delivery, ToGuest, decode, service::News};

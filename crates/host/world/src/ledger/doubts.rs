@@ -42,7 +42,7 @@ impl World {
         )
     }
 
-    /// The first that still holds, with its time. A start is owed only by the verdict.
+    /// The first that still holds, with its time. A start is required only by the verdict.
     pub(in super::super) fn first_doubt(&self) -> Option<(u64, String)> {
         self.debts_of(|doubt| doubt != Doubt::Unbegun)
             .chain(self.debts_of_signals())

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// What a fault has done as it comes due. All but the first two say why that is nothing.
 pub enum Effect {
     Acted,
-    /// It has acted once each of these is met.
+    /// It has acted once each of these is satisfied.
     Awaits(Vec<Need>),
     Idle(&'static str),
     /// Its member was down already.
@@ -22,7 +22,7 @@ pub enum Effect {
     LeftOut(&'static str),
 }
 
-/// A fault's entry is with its member's part, or else with the first member's. One that awaits a packet is with all.
+/// A fault's entry is with its member's shard, or else with the first member's. One that awaits a packet is with all.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
     entries: Vec<Entry>,
@@ -33,7 +33,7 @@ pub struct Ledger {
     drops: BTreeSet<Evidence>,
     /// By member: from when each has held, and until when.
     pub(super) doubts: BTreeMap<(u16, Doubt), [u64; 2]>,
-    /// The time and the reason of the first signal that reached a checker unexpected, by whether it was drawn.
+    /// The time and the reason of the first signal that reached a checker unexpected, by whether it was random.
     pub(super) signals: BTreeMap<bool, (u64, String)>,
 }
 
@@ -46,7 +46,7 @@ struct Entry {
     /// Who asked for it, or who had taken its member down.
     by: Author,
     waiver: Option<Waiver>,
-    /// Each with the time at which it was met.
+    /// Each with the time at which it was satisfied.
     needs: Vec<(Need, Option<u64>)>,
     /// What became of it and what to change, once no evidence can meet it any more.
     miss: Option<String>,
@@ -111,7 +111,7 @@ impl Entry {
     }
 }
 
-/// The advice that follows this holds for drawn faults too.
+/// The advice that follows this holds for random faults too.
 const SHARED: &str = "a shared volume: ";
 const UNSHARE: &str = "let only this service mount that";
 
@@ -120,7 +120,8 @@ const NO_PROCESS: &str = "no such process was running";
 impl Effect {
     pub const NO_PROCESS: Self = Self::Idle(NO_PROCESS);
 
-    /// Whether an episode of format 3 owed a fault with this effect too. A drawn one that was known to be idle left it untried.
+    /// Whether an episode of format 3 required a fault with this effect too. A random one that was known to be idle
+    /// left it untried.
     fn was_always_owed(&self, Fault { action, drawn, .. }: &Fault) -> bool {
         match (self, action) {
             (Self::Idle(_) | Self::Moot(_), _) | (_, Action::Crash { .. }) if *drawn => true,
@@ -227,7 +228,7 @@ impl World {
         members.clone().all(is_named) && members.any(|member| Some(member) != action.member() && was_up(member))
     }
 
-    /// The slot of the member whose record tells of a fault, if that is this part's.
+    /// The slot of the member whose record tells of a fault, if that is this shard's.
     pub(in super::super) fn keeper(&self, action: &Action) -> Option<usize> {
         self.slot_of(action.member().unwrap_or(0))
     }
@@ -479,7 +480,7 @@ impl World {
             self.met_times(entry).max_by_key(|(need, met_ns)| (met_ns.unwrap_or(NEVER), *need != Need::Up))?;
         let last_ns =
             met_ns.map_or(Some(u64::MAX), |met_ns| met_ns.checked_sub(1)).filter(|last_ns| last_ns >= at_ns)?;
-        // A member that a draw has held up may never have got to its request or its packet.
+        // A member that a random fault has held up may never have got to its request or its packet.
         let is_by_draw = *by == Author::Draw || action.members().iter().any(|member| self.life(*member).has_met_draw());
         let unless = (need == Need::Packet).then(|| self.drop_for(entry));
         Some(Claim { unless, ..until(last_ns, is_by_draw, &need.lack(action)) })
@@ -489,7 +490,7 @@ impl World {
         self.ledger.entries.iter().filter_map(|entry| self.debt_of(entry))
     }
 
-    /// Without those that may still act, unless a caller has asked for them since the last fork.
+    /// Without those that may still act, unless a client has asked for them since the last fork.
     pub(super) fn debts_of_faults_so_far(&self) -> impl Iterator<Item = Claim> {
         let is_due = |it: &&Entry| {
             it.miss.is_some()
@@ -521,7 +522,7 @@ impl World {
         all
     }
 
-    /// Drops the entries that were met before any verdict can have come, and those that only repeat an earlier debt.
+    /// Drops the entries that were satisfied before any verdict can have come, and those that only repeat an earlier debt.
     fn forget_what_is_settled(&mut self, now_ns: u64) {
         if self.ledger.entries.len() <= self.ledger.kept.saturating_mul(2) {
             return;

@@ -1,7 +1,8 @@
-//! What a run owes. Nothing else makes a pass: a run passes if nothing has failed and no debt stands.
-//!
-//! A debt is a [`Claim`], since whether it stands depends on when the verdict came, and on what other parts have seen.
-//! Those of `schedule` follow from what all parts agree on. Those of `faults` are each part's own.
+//! A run's pass conditions, which the code calls its *ledger*. A run passes if nothing has failed and every condition
+//! is satisfied. Nothing else makes a pass.
+//! A condition that is not yet satisfied is a *debt*. It is a [`Claim`], since whether it counts depends on when the
+//! verdict came, and on what other shards have seen.
+//! Those of `schedule` follow from what all shards agree on. Those of `faults` are each shard's own.
 
 mod doubts;
 mod faults;
@@ -32,11 +33,11 @@ enum Waiver {
     Optional,
     /// The fault only undoes another, which was not in force.
     NothingToUndo,
-    /// The fault found its member down or was taken back at once, and a guest or a caller had a hand in that.
+    /// The fault found its member down or was taken back at once, and a guest or a client had a hand in that.
     AskedInVain,
     /// The member was killed before its start, and was never booted.
     KeptOff,
-    /// The episode was stored in a format that did not owe this.
+    /// The episode was stored in a format that did not require this.
     EarlierFormat,
     /// The fault is of a whole zone, and found another of its members up.
     RestOfZone,
@@ -47,7 +48,7 @@ fn debt(cause: Cause, reason: String) -> Claim {
     Claim { done_ns: [0, u64::MAX], cause, reason, culprit: None, unless: None }
 }
 
-/// What a draw has cost a run leaves it untried.
+/// What a random fault has cost a run leaves it untried.
 fn cause_of(is_by_draw: bool, otherwise: Cause) -> Cause {
     if is_by_draw { Cause::Untried } else { otherwise }
 }
@@ -62,14 +63,14 @@ impl From<Option<Claim>> for Ending {
 }
 
 impl World {
-    /// How a run ends whose checks had all passed at this time, by what every part knows.
+    /// How a run ends whose checks had all passed at this time, by what every shard knows.
     pub(super) fn close(&self, done_ns: u64) -> Ending {
         self.debts_of_schedule(done_ns)
             .min_by_key(|debt| (debt.cause == Cause::Untried, debt.cause == Cause::Early))
             .into()
     }
 
-    /// Those that only this part knows of.
+    /// Those that only this shard knows of.
     pub(super) fn own_debts(&self) -> impl Iterator<Item = Claim> {
         self.debts_of_members().chain(self.debts_of_faults())
     }
@@ -82,7 +83,8 @@ impl World {
         unchecked.chain(self.debts_of_doubts()).chain(unfinished)
     }
 
-    /// A run owes an assertion unless it has a verdict member, a test command, or a `duration` of the user's that it has lasted for.
+    /// A run requires an assertion unless it has a verdict member, a test command, or a `duration` of the user's that
+    /// it has lasted for.
     pub(super) fn debt_of_a_check(&self) -> Option<Claim> {
         let (episode, is_early) = (&self.plan.episode, self.services.has_ended_early);
         let has_lasted = !episode.default_duration && (!is_early || self.waiver_of_format().is_some());
@@ -104,14 +106,14 @@ impl World {
         Some(Claim { unless: Some(Evidence::Assertion), ..debt(Cause::Unchecked, why) })
     }
 
-    /// What this part has seen that meets a debt of any.
+    /// What this shard has seen that meets a debt of any.
     pub(super) fn evidence(&self) -> BTreeSet<Evidence> {
         let has_checked =
             self.assertions.iter().any(|it| it.first_reached_ns.is_some() || it.kind == AssertionKind::Unreachable);
         self.drops().chain(has_checked.then_some(Evidence::Assertion)).collect()
     }
 
-    /// The faults that have come to nothing, or that are this cluster's caller's and have yet to act, with their times.
+    /// The faults that have come to nothing, or that are this cluster's client's and have yet to act, with their times.
     pub fn missed_faults(&self, now_ns: u64) -> BTreeSet<(u64, String)> {
         let evidence = self.evidence();
         let may_be_met = |needed: &Evidence| evidence.contains(needed) || self.plan.is_spread();

@@ -27,7 +27,7 @@ fn enough_ns(action: &Action, time_ns: impl Fn(u16) -> Option<u64>) -> Option<u6
 }
 
 impl Life {
-    /// Since when a condition has had something to act on here. No file can foresee a guest's or a caller's stop.
+    /// Since when a condition has had something to act on here. No file can foresee a guest's or a client's stop.
     fn up_ns(&self, condition: &Action) -> Option<u64> {
         let is_asked = self.holder(condition).is_some_and(|by| by.asks());
         let is_down = match condition.plain() {

@@ -14,7 +14,7 @@ impl World {
             let name = &self.plan.names[usize::from(member)];
             format!("{name} had exited with an error, and had not recovered: raise `limit`")
         });
-        // A loop that has outlived its faults may be real, so a draw does not excuse it.
+        // A loop that has outlived its faults may be real, so a random fault does not excuse it.
         let cause = cause_of(self.lives.iter().any(Life::has_met_draw) && !self.doubts_a_loop(), Cause::Unchecked);
         let recovery = untried.or(self.crash_loop()).filter(|_| self.waiver_of_format().is_none());
         of_plan.into_iter().chain(recovery.map(|why| debt(cause, why)))
@@ -42,13 +42,13 @@ impl World {
 
     fn debt_of_forks(&self, done_ns: u64) -> Option<Claim> {
         let missed_ns = self.lineage.first_fork_after(done_ns);
-        // Without a `fork_at`, a drawn fault brings its own fork.
+        // Without a `fork_at`, a random fault brings its own fork.
         let is_drawn = self.faults_after(done_ns).any(|fault| fault.drawn && Some(fault.at_ns) == missed_ns);
         if self.branch.is_some() && self.lineage.next_fork_ns().is_some() {
             let what = "the fork at which its chance was to be drawn afresh";
             return Some(self.came_before(what, "`lockstep replay` does reach that", is_drawn));
         }
-        // A caller that starts a cluster forks it itself.
+        // A client that starts a cluster forks it itself.
         let is_trunk = !self.plan.episode.branches.is_empty() && !self.is_branch && !self.plan.steered;
         let is_unplaced = self.awaits_setup() && !self.plan.episode.as_branch.is_empty();
         let (what, advice) =
@@ -80,7 +80,7 @@ impl World {
         Some(debt(cause_of(*drawn, Cause::MissedFault), reason))
     }
 
-    /// Those that a caller has asked for since the last fork.
+    /// Those that a client has asked for since the last fork.
     pub(super) fn debts_of_aiming_so_far(&self, now_ns: u64) -> impl Iterator<Item = Claim> {
         let is_owed = |fault: &Fault, by| by == Author::Caller && !fault.optional && self.lineage.is_since_fork(fault);
         self.aiming.undecided(now_ns).filter(move |(fault, by, _)| is_owed(fault, *by)).map(|(fault, _, lack)| {

@@ -1,4 +1,4 @@
-//! Drawn episodes, against kernels that may answer late or never.
+//! Random episodes, against kernels that may answer late or never.
 
 use super::super::{
     Asked, Plan, PowerLoss, StopReason, World,
@@ -213,7 +213,7 @@ fn members(dice: &mut Dice) -> (Episode, Vec<Kernel>) {
     (Episode { limit_ns: 300 * SECOND_NS, seed: Some(dice.random()), ..Episode::new("e", members) }, kernels)
 }
 
-/// An episode that owes what the poison is in. With `is_poisoned`, the poison is there.
+/// An episode that requires what the poison is in. With `is_poisoned`, the poison is there.
 fn outcome(poison: Poison, is_poisoned: bool, seed: u64) -> Outcome {
     let dice = &mut Dice::seed_from_u64(seed);
     let (mut episode, mut kernels) = members(dice);

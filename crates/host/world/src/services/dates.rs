@@ -1,4 +1,4 @@
-//! Putting members' dates right as a quiet spell begins. Every part keeps this for every member, since all must agree on it.
+//! Putting members' dates right as a quiet spell begins. Every shard keeps this for every member, since all must agree on it.
 
 use super::{
     super::{faults::step_and_drift, life::Origin},

@@ -1,6 +1,6 @@
 //! What Compose and a test composer would do: start services in order, restart them, wait for set-up, and run test templates.
 //!
-//! Members' [`News`] reaches all parts at one stop, so each part keeps the same state here, and tells only its own members.
+//! Members' [`News`] reaches all shards at one stop, so each shard keeps the same state here, and tells only its own members.
 
 mod boot;
 mod crash_loop;
@@ -28,7 +28,7 @@ use std::collections::BTreeSet;
 pub struct Services {
     /// Of every member. It is empty in an episode that needs none of this.
     states: Vec<starting::State>,
-    /// Each shared volume's name and members. Its place is its number.
+    /// Each shared volume's name and members. Its position is its number.
     volumes: Vec<(String, Vec<u16>)>,
     /// Of those that were followed to find mounts.
     changed_links: BTreeSet<String>,
@@ -85,7 +85,7 @@ impl World {
         due_ns.chain([setup.due_ns(), tests.due_ns()]).fold(NEVER, u64::min)
     }
 
-    /// What the cluster must stop for, now that one of this part's members has this to tell.
+    /// What the cluster must stop for, now that one of this shard's members has this to tell.
     pub fn spread_news(&mut self, slot: usize, at_ns: u64, news: News) -> Vec<StopReason> {
         if let News::Doubt(doubt, holds) = news {
             self.hear_doubt(slot, doubt, holds, at_ns);
@@ -161,7 +161,7 @@ impl World {
         }
     }
 
-    /// Tells a member, if it is this part's and is on.
+    /// Tells a member, if it is this shard's and is on.
     pub(super) fn order(&mut self, member: u16, at_ns: u64, message: &ToGuest) {
         if let Some(slot) = self.slot_of(member).filter(|slot| self.members[*slot].power == Power::On) {
             self.members[slot].inbox.push(at_ns, message);

@@ -16,7 +16,7 @@ pub struct Errors {
     row: Row,
     /// The same with the errors that a fault excuses.
     whole_row: Row,
-    /// How many of the row's last errors came with no drawn fault in force.
+    /// How many of the row's last errors came with no random fault in force.
     #[serde(default)]
     undrawn: u32,
     #[serde(default)]
@@ -60,7 +60,7 @@ impl Errors {
         self.is_watched() && self.row.standing().max(self.whole_row.standing()) > Standing::Sound
     }
 
-    /// It is looping by errors that no drawn fault can explain.
+    /// It is looping by errors that no random fault can explain.
     pub fn loops_by_itself(&self) -> bool {
         self.undrawn.min(self.row.errors()) >= LOOPING_ERRORS
     }

@@ -16,7 +16,7 @@ const STEP_NS: u64 = 1_000_000;
 pub struct Setup {
     complete_ns: Option<u64>,
     given_up_ns: Option<u64>,
-    /// How long after it a trunk is to pause.
+    /// How long after it a base run is to pause.
     pause_ns: Option<u64>,
 }
 
@@ -72,8 +72,8 @@ impl World {
         self.plan.episode.origin_ns(self.setup_ns()).unwrap_or(0)
     }
 
-    /// The cluster time of a pause, unless that is still to be found. A farm sends a trunk to its episode's times, and a
-    /// caller goes by the clock.
+    /// The cluster time of a pause, unless that is still to be found. A farm sends a base run to its episode's times, and a
+    /// client goes by the clock.
     pub(in super::super) fn place_pause(&mut self, until_ns: Option<u64>) -> Option<u64> {
         if self.plan.steered {
             return until_ns;
@@ -93,7 +93,7 @@ impl World {
             let episode = Episode { limit_ns: NEVER, ..self.plan.episode.outline() }.with_setup_at(at_ns);
             self.lineage.expect_forks(episode.as_branch);
             self.faults = episode.faults.into();
-            // A trunk leaves that to its branches.
+            // A base run leaves that to its branches.
             if self.plan.steered || episode.branches.is_empty() {
                 self.expect_own_seed(at_ns);
             }

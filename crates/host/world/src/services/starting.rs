@@ -22,7 +22,7 @@ const SOUND_RUN_NS: u64 = 10_000_000_000;
 pub struct State {
     /// Its kernel has said so.
     has_started: bool,
-    /// Only its own part knows its image, which may have a health check.
+    /// Only its own shard knows its image, which may have a health check.
     is_checked: bool,
     /// Until its checks have decided, there is none.
     is_healthy: Option<bool>,
@@ -202,7 +202,7 @@ impl World {
         Ok(services.is_empty())
     }
 
-    /// Every part finds this failure at the same stop, so none has to be told.
+    /// Every shard finds this failure at the same stop, so none has to be told.
     pub(super) fn fail_everywhere(&mut self, member: u16, at_ns: u64, reason: String) {
         let failure = Failure { at_ns, member, reason, cause: Cause::Exited };
         self.hear_failure(&failure);

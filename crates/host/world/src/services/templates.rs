@@ -267,7 +267,7 @@ impl World {
         self.services.tests.running.get(&id).map(|command| command.name.clone())
     }
 
-    /// Why the members' tests cannot be said to have run, and whether a drawn fault may be to blame.
+    /// Why the members' tests cannot be said to have run, and whether a random fault may be to blame.
     pub(in super::super) fn unrun_tests(&self) -> Option<(String, bool)> {
         let tests = Some(&self.services.tests).filter(|tests| tests.exist())?;
         if self.plan.episode.duration_ns.is_none() {

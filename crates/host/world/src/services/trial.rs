@@ -1,5 +1,6 @@
-//! Nobody can declare what a drawn fault does to a service, and a fault in each of its runs excuses all its errors. So a run tries
-//! such a service at its verdict: it undoes the faults, and goes on until the service has recovered or has failed.
+//! Nobody can declare what a random fault does to a service, and a fault in each of its runs excuses all its errors. So
+//! a run tries such a service at its verdict: it undoes the faults, and goes on until the service has recovered or has
+//! failed.
 //! What becomes of the others does not count.
 //!
 //! The verdict members have ended by then, and a service may need them. So a trial can clear any service, but fails only one that
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Trial {
-    /// What else the schedule owed at the verdict. Undoing the faults neither meets that nor adds to it.
+    /// What else the schedule required at the verdict. Undoing the faults neither meets that nor adds to it.
     pub debts: Vec<Claim>,
 }
 

@@ -98,7 +98,7 @@ impl Batches<'_> {
         }
     }
 
-    /// Keeps a cluster's verdict and retires the cluster, in one commit. A trunk's goes to the branches that it never
+    /// Keeps a cluster's verdict and retires the cluster, in one commit. A base run's goes to the branches that it never
     /// reached, in as many commits. It retires in the first, or a later leader could discard what a verdict points to.
     pub(in crate::farm) fn keep_verdicts(
         self,
@@ -228,7 +228,7 @@ impl Farm {
     }
 }
 
-/// The pending branches whose fork a trunk did not live to see.
+/// The pending branches whose fork a base run did not live to see.
 fn unreached(open: &Open, cluster: ClusterId, record: &Record, end_ns: PlanNs) -> Vec<Slot> {
     let replica = open.replicas.iter().find(|replica| replica.cluster == cluster);
     let goal_ns = replica.and_then(Replica::goal_ns).unwrap_or(PlanNs::NEVER);

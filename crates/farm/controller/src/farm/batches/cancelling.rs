@@ -1,4 +1,4 @@
-//! Cancelling a batch, at a caller's word or as a submission has asked.
+//! Cancelling a batch, at a client's word or as a submission has asked.
 
 use super::{Batches, verdicts::Verdicts};
 use crate::farm::{
@@ -8,7 +8,7 @@ use crate::farm::{
 use lockstep_api::{self as api, BatchState, Canceller, Result, Team};
 use std::time::Duration;
 
-/// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
+/// How long the reply to a cancellation waits for the output so far. A host that is unreachable takes longer.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Batch {

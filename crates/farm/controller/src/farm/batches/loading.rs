@@ -43,7 +43,7 @@ impl Batches<'_> {
 
     /// Has a batch wait if a file of this episode has gone, and says whether one has.
     pub(in crate::farm) async fn wait_if_lacking(self, id: &str, episode: &Episode) -> bool {
-        // Such a farm reads large uploads from its caller's shelf, and never had them.
+        // Such a farm reads large uploads from its client's local cache, and never had them.
         if self.leader.controller.config.shares_files {
             return false;
         }

@@ -154,8 +154,9 @@ impl<'a> Batches<'a> {
 }
 
 impl Farm {
-    /// Whether a search must wait for a branch or a trunk that runs, or for results that are on their way. It hears of a pass at
-    /// once, and of a failure once it is stored. If it ended in between, a slow store would leave it with only the passes.
+    /// Whether a search must wait for a branch or a base run that runs, or for results that are on their way. It hears
+    /// of a pass at once, and of a failure once it is stored. If it ended in between, a slow store would leave it with
+    /// only the passes.
     fn awaits_runs(&self, id: &str) -> bool {
         let running = self.batches.get(id).filter(|batch| batch.record.state == BatchState::Running);
         let Some(queue) = running.and_then(|batch| batch.queue.as_ref()) else { return false };
@@ -164,7 +165,7 @@ impl Farm {
         })
     }
 
-    /// A batch's clusters, each with its slot and whether it is a trunk.
+    /// A batch's clusters, each with its slot and whether it is a base run.
     fn runs_of(&self, id: &str) -> impl Iterator<Item = (ClusterId, &Cluster, Slot, bool)> {
         self.clusters.of(id).filter_map(|(cluster, run)| match run.origin {
             Origin::Batch { slot, .. } => Some((cluster, run, slot, self.replica(cluster).is_some())),
@@ -172,7 +173,7 @@ impl Farm {
         })
     }
 
-    /// Whether a cluster of a cancelled batch has run, and is not a trunk that only waits to be forked.
+    /// Whether a cluster of a cancelled batch has run, and is not a base run that only waits to be forked.
     fn has_output_to_give(&self, id: api::ClusterId) -> bool {
         let cluster = &self.clusters[&id];
         // What an earlier leader placed counts as preparing until its hosts are heard from.

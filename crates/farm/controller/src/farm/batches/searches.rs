@@ -31,7 +31,8 @@ const SNAPSHOT_GAP: Duration = Duration::from_secs(1);
 const SNAPSHOT_SHARE: u32 = 10;
 
 impl BatchRecord {
-    /// A search's, with its digest. Only one that has grown from it can stand in for the one that this names, whose findings callers have seen.
+    /// A search's, with its digest. Only one that has grown from it can stand in for the one that this names, whose
+    /// findings clients have seen.
     pub(in crate::farm) async fn latest_snapshot(
         &self,
         folder: &str,

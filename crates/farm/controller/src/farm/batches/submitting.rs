@@ -107,7 +107,7 @@ impl Batches<'_> {
     fn add(self, id: &str, mut batch: Batch, digest: &str) -> Result<()> {
         let farm = &mut *self.leader.farm();
         batch.queue.iter_mut().for_each(|queue| queue.served = farm.agenda.served.advance());
-        // That comes first, so that a caller who must ask the next leader again leaves none running.
+        // That comes first, so that a client who must ask the next leader again leaves none running.
         let is_outdated =
             !farm.batches.contains_key(id) && !self.supersede(farm, &api::Team::of_batch(id), &batch.record);
         match farm.batches.entry(id.to_owned()) {

@@ -1,4 +1,4 @@
-//! Requests about a caller's cluster that waits for a lost host.
+//! Requests about a client's cluster that waits for a lost host.
 //!
 //! None of them ends that wait. They get an error that says what it is for, and commands ask again.
 
@@ -11,7 +11,7 @@ use lockstep_api::{ClusterId, Error, ErrorKind, Result, link::Request};
 use lockstep_episode::units::format_duration;
 
 impl Farm {
-    /// A host of a caller's cluster that is like this, if the cluster waits for its part there.
+    /// A host of a client's cluster that is like this, if the cluster waits for its shard there.
     fn awaited_host(&self, id: ClusterId, is_such: impl Fn(&Host) -> bool) -> Option<&str> {
         let cluster = self.clusters.get(&id).filter(|cluster| cluster.waits_for_hosts())?;
         let is_awaited = |part: &&Part| !part.is_over() && self.hosts.get(&part.host).is_some_and(&is_such);
@@ -48,7 +48,7 @@ impl Leader {
         }
     }
 
-    /// Comes before a request that must not happen twice, since nobody could say whether a silent host has had it.
+    /// Comes before a request that must not happen twice, since nobody could say whether an unreachable host has had it.
     /// Silence takes seconds to show, so each host is first asked a question that costs nothing.
     pub async fn hear_from_hosts_of(&self, id: ClusterId) -> Result<()> {
         let parts = self.farm().clusters.get(&id).filter(|it| it.waits_for_hosts()).map_or(0, |it| it.parts.len());
@@ -57,7 +57,7 @@ impl Leader {
         self.await_hosts_of(id).await
     }
 
-    /// Returns once none of a cluster's hosts is silent, and fails if one is lost.
+    /// Returns once none of a cluster's hosts is unreachable, and fails if one is lost.
     pub(in crate::farm) async fn await_hosts_of(&self, id: ClusterId) -> Result<()> {
         while self.farm().awaited_host(id, |host| !host.is_heard()).is_some() {
             self.farm().check_within_reach(id)?;

@@ -28,7 +28,7 @@ fn is_failed(record: &Record) -> bool {
 }
 
 impl Cluster {
-    /// A caller's cluster cannot run again, so it waits for a silent host unless it has failed already.
+    /// A client's cluster cannot run again, so it waits for an unreachable host unless it has failed already.
     pub(in crate::farm) fn waits_for_hosts(&self) -> bool {
         self.batch().is_none() && self.loss.is_none() && !self.records().any(is_failed)
     }
@@ -59,13 +59,13 @@ impl Leader {
         }
     }
 
-    /// Gives up on a cluster. Its remaining parts stop and hand in what they have.
+    /// Gives up on a cluster. Its remaining shards stop and hand in what they have.
     pub(in crate::farm) fn fail(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
         if loss.cause == Cause::LostHost {
             self.count_unmoved(farm, id);
         }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
-        // A part's peers notice that it is gone before its lease runs out, but the lost host is the cause.
+        // A shard's peers notice that it is gone before its lease runs out, but the lost host is the cause.
         if cluster.loss.as_ref().is_none_or(|known| loss.cause > known.cause) {
             cluster.loss = Some(loss);
         }
@@ -87,7 +87,7 @@ impl Leader {
         }
     }
 
-    /// Ends a cluster if nothing more is to come from any of its parts.
+    /// Ends a cluster if nothing more is to come from any of its shards.
     pub(in crate::farm) fn review(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.life.is_closing()) else { return };
         if !cluster.parts.iter().all(|part| part.is_over()) {
@@ -103,7 +103,7 @@ impl Leader {
         }
     }
 
-    /// Its parts may have handed in their output to objects that a backup has replaced since, so they do that again.
+    /// Its shards may have handed in their output to objects that a backup has replaced since, so they do that again.
     async fn end_inherited(self: Arc<Self>, id: ClusterId, gone: CancellationToken) {
         let keeps_warps = {
             let farm = self.farm();
@@ -128,7 +128,7 @@ impl Leader {
         {
             let farm = &mut *self.farm();
             let Some(cluster) = farm.clusters.get_mut(&id) else { return };
-            // A caller's cluster cannot run again, so it keeps its verdict.
+            // A client's cluster cannot run again, so it keeps its verdict.
             if cluster.loss.is_none() && cluster.batch().is_some() && !cluster.records().any(is_failed) {
                 cluster.loss = lost.map(|why| Loss::new(Cause::Outage, why));
             }

@@ -3,7 +3,7 @@
 //! Each step is under a lease that the agents time. If the controller dies half way, the source goes on and the copies
 //! that were not committed end.
 //!
-//! A caller's copies are too many for one write to the store. So one key lists them from before the first is stored
+//! A client's copies are too many for one write to the store. So one key lists them from before the first is stored
 //! until all exist, and a leader that finds such a key removes them. No copy's ending is stored until that key has gone,
 //! so one that is there shows that the fork was confirmed, and that the store is a backup from the middle of it.
 

@@ -1,4 +1,4 @@
-//! What parts hand in when they end, if it is too large to come with their records.
+//! What shards hand in when they end, if it is too large to come with their records.
 
 use crate::farm::{
     leader::Leader,
@@ -18,7 +18,7 @@ fn is_over(id: ClusterId, part: u16) -> Error {
 }
 
 impl Leader {
-    /// Wraps a write for a part, unless that is no longer of a current attempt.
+    /// Wraps a write for a shard, unless that is no longer of a current attempt.
     fn admit<F: Future<Output = Result<()>>, W: FnOnce(&mut Cluster) -> F>(
         &self,
         id: ClusterId,
@@ -53,7 +53,7 @@ impl Leader {
         stored
     }
 
-    /// Lets a part write by another route.
+    /// Lets a shard write by another route.
     pub async fn expect_hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
         let admitted = self.admit(id, part, kind, |cluster| {
             cluster.may_write_late = true;
@@ -62,7 +62,7 @@ impl Leader {
         self.settled(admitted).await
     }
 
-    /// Stores what a part hands in. It runs to its end even if the agent hangs up, so that it leaves nothing half made.
+    /// Stores what a shard hands in. It runs to its end even if the agent hangs up, so that it leaves nothing half made.
     pub async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload, body: ByteStream) -> Result<()> {
         let (objects, broken) = (self.objects().clone(), CancellationToken::new());
         let body = body.inspect_err({

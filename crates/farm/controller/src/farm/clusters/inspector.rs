@@ -1,4 +1,4 @@
-//! What callers read of a cluster.
+//! What clients read of a cluster.
 
 use super::launch::unexpected;
 use crate::farm::{
@@ -36,7 +36,7 @@ impl<'a> Inspector<'a> {
         Self { leader }
     }
 
-    /// The episode and number of parts of a cluster that is on hosts.
+    /// The episode and number of shards of a cluster that is on hosts.
     pub async fn live(self, id: ClusterId) -> Result<(Arc<Episode>, usize)> {
         self.leader.await_links().await;
         if let Ok(cluster) = self.leader.farm().cluster(id) {
@@ -67,12 +67,13 @@ impl<'a> Inspector<'a> {
         }
     }
 
-    /// How many parts a cluster has, if it is on hosts.
+    /// How many shards a cluster has, if it is on hosts.
     pub fn parts(self, id: ClusterId) -> Option<usize> {
         self.leader.farm().clusters.get(&id).map(|cluster| cluster.parts.len())
     }
 
-    /// Whether the store has all that it will of a cluster while that is on its hosts. Only a caller's has its readings stored.
+    /// Whether the store has all that it will of a cluster while that is on its hosts. Only a client's has its readings
+    /// stored.
     pub fn is_committed(self, id: ClusterId) -> bool {
         let farm = self.leader.farm();
         farm.clusters
@@ -141,7 +142,7 @@ impl<'a> Inspector<'a> {
         if parts > 1 { shared.get(read).await } else { read.await }
     }
 
-    /// Several parts have one reading only while they stand still.
+    /// Several shards have one reading only while they stand still.
     async fn ask_parts(self, id: ClusterId, parts: usize) -> Result<api::Cluster> {
         let mut stop = None;
         if parts > 1 {
@@ -159,7 +160,8 @@ impl<'a> Inspector<'a> {
         Ok(self.leader.farm().cluster(id)?.describe_at(id, &statuses?))
     }
 
-    /// Asks again while the cluster is starting, since a host refuses alike for a part that is to come and one that has gone.
+    /// Asks again while the cluster is starting, since a host refuses alike for a shard that is to come and one that
+    /// has gone.
     pub async fn once_started<T, F: Future<Output = Result<T>>>(self, id: ClusterId, ask: impl Fn() -> F) -> Result<T> {
         let deadline = Instant::now() + STATUS_PATIENCE;
         loop {
@@ -199,7 +201,7 @@ impl<'a> Inspector<'a> {
         self.leader.objects().record(id).await
     }
 
-    /// Once a host says that a part has ended, the cluster's files are on their way to the object store.
+    /// Once a host says that a shard has ended, the cluster's files are on their way to the object store.
     pub async fn await_storing(self, id: ClusterId) -> Result<()> {
         let slow = |_| ErrorKind::Unavailable.because(format!("cluster {id} has ended, and is not yet stored"));
         tokio::time::timeout(STATUS_PATIENCE, self.wait(id)).await.map_err(slow)?.map(drop)
@@ -211,7 +213,7 @@ impl<'a> Inspector<'a> {
         Ok(Record::merge(answers.into_iter().map(record).collect::<Result<Vec<_>>>()?))
     }
 
-    /// It leaves out none that the caller may see. One whose objects are lost or unreadable has only its id.
+    /// It leaves out none that the client may see. One whose objects are lost or unreadable has only its id.
     /// In no order, and one at a time, since those that have ended may have large reports.
     pub fn list(self, who: &Principal) -> impl Stream<Item = Result<api::Cluster>> + use<'a> {
         let (clusters, ended): (Vec<_>, Vec<_>) = {

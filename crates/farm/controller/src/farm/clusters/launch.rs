@@ -1,4 +1,4 @@
-//! Starting a cluster on its hosts, and asking things of its parts.
+//! Starting a cluster on its hosts, and asking things of its shards.
 
 use crate::{
     budget::LAUNCHES,
@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
-/// What a trunk may have in common with other episodes'. [`LaunchSpec`] says what each means.
+/// What a base run may have in common with other episodes'. [`LaunchSpec`] says what each means.
 #[derive(Clone, Default)]
 pub struct Sharing {
     pub prefix: Option<Prefix>,
@@ -27,7 +27,7 @@ pub struct Sharing {
     pub head: Option<(PrefixKey, ClusterId)>,
 }
 
-/// The stored trunks that may serve a caller's cluster. Its episode must not have been given a seed and date yet.
+/// The stored base runs that may serve a client's cluster. Its episode must not have been given a seed and date yet.
 pub(super) fn prefix_until(episode: &Episode, until_ns: Option<u64>) -> Option<Prefix> {
     let stages = episode.stage_points(0);
     let points = match (&episode.follow, until_ns) {
@@ -96,7 +96,7 @@ impl Leader {
         missing.map_or(Ok(()), |digest| Err(not_uploaded(&digest)))
     }
 
-    /// Prepares every part, and only then starts them, so that none waits for a peer's download.
+    /// Prepares every shard, and only then starts them, so that none waits for a peer's download.
     /// A failure comes with the host that it happened on. A large episode is not copied until there is room for it.
     pub(in crate::farm) async fn launch(
         &self,
@@ -109,7 +109,7 @@ impl Leader {
         self.launch_by(id, outline, until_ns, keeping, sharing, |_| Request::Launch).await
     }
 
-    /// The same, with the request that starts each prepared part.
+    /// The same, with the request that starts each prepared shard.
     pub(super) async fn launch_by(
         &self,
         id: ClusterId,
@@ -189,7 +189,7 @@ impl Leader {
         }
     }
 
-    /// Sends a request to one part at once, or in its turn once the cluster has moved.
+    /// Sends a request to one shard at once, or in its turn once the cluster has moved.
     pub fn call<R: Into<Request>>(
         &self,
         id: ClusterId,
@@ -216,7 +216,7 @@ impl Leader {
         self.farm().clusters.get(&id).map(|cluster| cluster.moves.next.clone()).unwrap_or_default()
     }
 
-    /// Repeats a request to part 0 for as long as its host is out of reach, and the cluster has not failed for that.
+    /// Repeats a request to shard 0 for as long as its host is out of reach, and the cluster has not failed for that.
     pub(in crate::farm) async fn insist(&self, id: ClusterId, request: Request) -> Result<Answer> {
         loop {
             let moved = self.next_move(id);
@@ -233,7 +233,7 @@ impl Leader {
         self.insist(id, Request::Settle).await.map(drop)
     }
 
-    /// Asks every part at once. The caller keeps the cluster still, so their readings differ only if its lease ran out.
+    /// Asks every shard at once. The caller keeps the cluster still, so their readings differ only if its lease ran out.
     pub(super) fn ask_statuses(
         &self,
         id: ClusterId,

@@ -2,11 +2,11 @@
 //!
 //! | step | if anything fails here, or the leader changes |
 //! |---|---|
-//! | The new hosts prepare their parts, and each new pair of hosts is seen to connect. | Nothing has changed. |
-//! | Calls wait at a [`Gate`]. Every part is fenced at one reading. | The old parts go on. |
-//! | Each old host takes a snapshot. Each new one fetches and restores it, and fences that too. | The old parts go on. |
+//! | The new hosts prepare their shards, and each new pair of hosts is seen to connect. | Nothing has changed. |
+//! | Calls wait at a [`Gate`]. Every shard is fenced at one reading. | The old shards go on. |
+//! | Each old host takes a snapshot. Each new one fetches and restores it, and fences that too. | The old shards go on. |
 //! | The record names the new hosts and a new [`Placement`]. | The record decides. |
-//! | Once that is durable, agents are told the placement, and the parts that it has go on. | The next leader tells them. |
+//! | Once that is durable, agents are told the placement, and the shards that it has go on. | The next leader tells them. |
 //!
 //! The cluster's [`Register`](lockstep_api::moving::Register) decides what they are told.
 
@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 /// A try that is cut short holds the next one up for this long. A cluster that was slow to fence gets more.
 const STOP_LEASE_MS: u64 = 2000;
-/// A part that is still answering the last calls is asked again this often.
+/// A shard that is still answering the last calls is asked again this often.
 const FENCE_TRIES: usize = 5;
 const FENCE_GAP: Duration = Duration::from_millis(10);
 const RETRY_GAP: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ pub struct Mover {
 }
 
 impl Mover {
-    /// `agents` has one for each part, which is its present one for a part that stays.
+    /// `agents` has one for each shard, which is its present one for a shard that stays.
     pub fn start(leader: &Arc<Leader>, id: ClusterId, cluster: &mut Cluster, agents: Vec<Agent>, epoch: u64) {
         let attempt = Move { id: Try { to: Placement(rand::random()), epoch }, agents };
         cluster.moves.register.take(Change::Begin(attempt.id));
@@ -60,7 +60,7 @@ impl Mover {
         });
     }
 
-    /// The parts that change hosts, with their new agents.
+    /// The shards that change hosts, with their new agents.
     fn arrivals(&self) -> impl Iterator<Item = (usize, &Agent)> {
         self.attempt.agents.iter().enumerate().filter(|(part, agent)| agent.name != self.old_hosts[*part])
     }
@@ -124,10 +124,11 @@ impl Mover {
         })
     }
 
-    /// The later part of each pair is the one that will dial.
+    /// The later shard of each pair is the one that will dial.
     async fn check_pairs(&self) -> Result<()> {
         let is_new = |name: &String| !self.old_hosts.contains(name);
-        // A moved cluster outlasts a short cut, which is its last hope if time is short and only these hosts have room.
+        // A moved cluster outlasts a short network partition, which is its last hope if time is short and only these
+        // hosts have room.
         let shunned = self.leader.farm().cluster(self.id)?.moves.shunned.clone();
         if !shunned.is_empty() && shunned.iter().all(is_new) && self.drains().iter().any(Drain::is_pressing) {
             return Ok(());
@@ -181,7 +182,7 @@ impl Mover {
             return Err(unexpected());
         };
         let fenced = async {
-            // A fenced part sends nothing more, so all must have reached the stop first.
+            // A fenced shard sends nothing more, so all must have reached the stop first.
             self.call_old_parts(Command::StatusAt { lease }).await?;
             try_join_all((0..self.old_hosts.len()).map(|part| self.fence_part(part, lease))).await.map(drop)
         };
@@ -284,7 +285,7 @@ impl Leader {
         recorded.ok_or_else(|| ErrorKind::Unavailable.because("the move is still under way"))
     }
 
-    /// A fenced part, on its way to its new host.
+    /// A fenced shard, on its way to its new host.
     pub async fn departure(self: &Arc<Self>, id: ClusterId, attempt: Placement, part: usize) -> Result<ByteStream> {
         let call = |request| {
             let farm = self.farm();

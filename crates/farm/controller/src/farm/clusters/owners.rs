@@ -1,4 +1,4 @@
-//! Clusters that last only as long as their caller keeps renewing a lease, whether or not they have ended, and batches
+//! Clusters that last only as long as their client keeps renewing a lease, whether or not they have ended, and batches
 //! that run only that long.
 
 use super::steering::check_owner;
@@ -68,7 +68,7 @@ impl Leader {
         }
     }
 
-    /// The same before a cluster's caller has its answer, so the time runs only under a later leader.
+    /// The same before a cluster's client has its answer, so the time runs only under a later leader.
     pub(super) fn expect_claim(&self, farm: &mut Farm, id: ClusterId) {
         if farm.unclaimed.insert(id, None).is_none() {
             self.journal.write([Write::put(format!("{UNCLAIMED_FOLDER}{id}"), &())]);
@@ -116,7 +116,7 @@ impl Leader {
         let own =
             Vec::from_iter(clusters.iter().filter(|id| farm.team_of(**id).is_some_and(|its| who.may_change(&its))));
         own.iter().filter_map(|id| farm.end_wait_for_claim(**id)).for_each(|write| self.journal.write([write]));
-        // A fork's copies run out together. If only some have gone, another caller has removed those.
+        // A fork's copies run out together. If only some have gone, another client has removed those.
         let gone = clusters.first().filter(|_| own.is_empty());
         let why = |id| {
             format!("cluster {id} has been removed, as a new one is unless it is claimed within {CLAIM_PATIENCE:?}")

@@ -16,7 +16,7 @@ use std::sync::Arc;
 #[derive(PartialEq)]
 pub enum Keeper {
     Caller,
-    /// The farm may delete its own at once, so a mark keeps their digests apart from any that a caller relies on.
+    /// The farm may delete its own at once, so a mark keeps their digests apart from any that a client relies on.
     Farm,
 }
 

@@ -1,4 +1,4 @@
-//! Starting a caller's cluster from the snapshots that it has uploaded.
+//! Starting a client's cluster from the snapshots that it has uploaded.
 
 use crate::farm::leader::Leader;
 use lockstep_api::{
@@ -8,7 +8,7 @@ use lockstep_api::{
 use lockstep_episode::Episode;
 use lockstep_packing::upload::is_digest;
 
-/// One part may take this much longer than another.
+/// One shard may take this much longer than another.
 const LEASE_MS: u64 = 600_000;
 
 impl Leader {

@@ -1,4 +1,4 @@
-//! What callers do to clusters.
+//! What clients do to clusters.
 
 use super::{
     inspector::Inspector,
@@ -53,7 +53,7 @@ pub fn check_owner(owner: Option<&Owner>) -> Result<()> {
     checked_lease(*lease_ms).map(drop)
 }
 
-/// Starts, steers and removes callers' own clusters.
+/// Starts, steers and removes clients' own clusters.
 #[derive(Clone, Copy)]
 pub struct Steering<'a> {
     leader: &'a Arc<Leader>,
@@ -77,7 +77,7 @@ impl<'a> Steering<'a> {
         self.inspector().await_start(id).await.map(|()| episode)
     }
 
-    /// What a caller did in a trunk would be in all its branches, and in none of their other attempts.
+    /// What a client did in a base run would be in all its branches, and in none of their other attempts.
     pub fn check_enterable(self, id: ClusterId) -> Result<()> {
         let farm = self.leader.farm();
         let batch = farm.clusters.get(&id).filter(|cluster| cluster.is_trunk()).and_then(Cluster::batch);
@@ -110,7 +110,7 @@ impl<'a> Steering<'a> {
     }
 
     /// The same, but it waits for the pause for at most `most`, and says whether that was enough.
-    /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
+    /// A client's cluster is mostly paused or held, and its client is waiting, so only memory can keep it out.
     pub async fn start_within(
         self,
         request: StartRequest,
@@ -146,7 +146,7 @@ impl<'a> Steering<'a> {
         let place = |unfit: &[String]| self.place(&episode, &origin, &owner, unfit, will_claim);
         let first = place(&unfit)?;
         drop(accepting);
-        // A caller that gets an error, or has gone, never learns the id.
+        // A client that gets an error, or has gone, never learns the id.
         let discard = |id| self.leader.discard(&mut self.leader.farm(), id, Vec::new());
         let mut unclaimed = scopeguard::guard(first, discard);
         let own_seed = episode.seed.filter(|_| prefix.is_some() && episode.follow.is_none());
@@ -183,13 +183,13 @@ impl<'a> Steering<'a> {
                 }
             }
         };
-        // The reply waits for this anyway, and its caller may go meanwhile.
+        // The reply waits for this anyway, and its client may go meanwhile.
         self.leader.journal.durable().await?;
         scopeguard::ScopeGuard::into_inner(unclaimed);
         Ok(status)
     }
 
-    /// A refusal is not the caller's mistake while a host that may have the program could not be asked.
+    /// A refusal is not the client's mistake while a host that may have the program could not be asked.
     fn blame(self, refusal: Error, unfit: &[String], episode: &Episode) -> Error {
         let farm = self.leader.farm();
         let is_out = |host: &Host| host.is_expected() && (!host.is_open() || episode.spread.is_none_or(|it| it == 1));
@@ -264,7 +264,7 @@ impl<'a> Steering<'a> {
     /// The status at a pause that was due at this time, whatever commands, connections and holds have run it since.
     async fn as_paused(self, id: ClusterId, due_ns: u64) -> Result<api::Cluster> {
         loop {
-            // After this every part has passed the pause, and has made its warps durable.
+            // After this every shard has passed the pause, and has made its warps durable.
             let present = self.inspector().status(id).await?;
             if present.report.is_some() || (present.state, present.clock_ns) == (ClusterState::Paused, due_ns) {
                 return Ok(present);
@@ -278,7 +278,7 @@ impl<'a> Steering<'a> {
         }
     }
 
-    /// The copies are removed if the caller has gone by the time that they exist.
+    /// The copies are removed if the client has gone by the time that they exist.
     pub async fn fork(self, source: ClusterId, request: ForkRequest, will_claim: bool) -> Result<Vec<api::Cluster>> {
         let team = self.leader.farm().team_of(source);
         self.leader.despite_unclaimed(team.as_ref(), || self.try_fork(source, request.clone(), will_claim)).await
@@ -304,7 +304,7 @@ impl<'a> Steering<'a> {
             if made.is_ok() && !answer.is_closed() {
                 copies.iter().filter(|_| will_claim).for_each(|copy| leader.expect_claim(&mut leader.farm(), *copy));
                 leader.confirm_copies(&copies);
-                // The reply waits for this anyway, and its caller may go meanwhile.
+                // The reply waits for this anyway, and its client may go meanwhile.
                 tokio::select! {
                  _ = leader.journal.durable() => {}
                  () = answer.closed() => {}
@@ -415,7 +415,7 @@ impl<'a> Steering<'a> {
             episode.parse_fault_line(line).map_err(|error| ErrorKind::BadInput.because(error))?;
         actions.iter().try_for_each(|it| episode.check_aim(it)).map_err(|error| ErrorKind::BadInput.because(error))?;
         let parts = self.leader.farm().cluster(id)?.parts.len();
-        // Only a member's own part can say whether a fault found anything to act on.
+        // Only a member's own shard can say whether a fault found anything to act on.
         let by_part = actions.into_iter().into_group_map_by(|action| match action {
             Action::Signal(_)
             | Action::Corrupt(_)
@@ -445,7 +445,7 @@ impl<'a> Steering<'a> {
             let release = |_: &Error| drop(self.leader.call(id, 0, Command::Release { lease }));
             self.order_run_for(id, lease).await.inspect_err(release)?;
         }
-        // The reply waits for the store, and its caller can renew nothing until then.
+        // The reply waits for the store, and its client can renew nothing until then.
         let (mut durable, gap) = (pin!(self.leader.journal.durable()), Duration::from_millis(lease_ms / 4));
         loop {
             let stored = tokio::time::timeout(gap.max(LEAST_RENEWAL_GAP), &mut durable).await;

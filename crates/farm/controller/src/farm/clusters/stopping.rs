@@ -11,7 +11,7 @@ use lockstep_api::{
 use std::sync::Arc;
 
 impl Leader {
-    /// Fails a cluster whose hosts still work. A caller's cannot run again, so it first collects its members' results.
+    /// Fails a cluster whose hosts still work. A client's cannot run again, so it first collects its members' results.
     pub(in crate::farm) fn fail_in_good_order(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
         let can_stop =
             |cluster: &&Cluster| cluster.batch().is_none() && cluster.is_alive() && cluster.moves.gate.is_none();
@@ -47,11 +47,11 @@ impl Farm {
         self.ask_to_end(id);
     }
 
-    /// Stops a batch's cluster. A trunk that has reached its fork, or only repeats another, stands for no branch's run.
+    /// Stops a batch's cluster. A base run that has reached its fork, or only repeats another, stands for no branch's run.
     /// So it gives no verdict, and is made again for those that are queued.
     pub(super) fn stop_for_caller(&mut self, id: ClusterId) -> Result<()> {
         let cluster = self.cluster(id)?;
-        // A new leader learns a trunk's state as its hosts join.
+        // A new leader learns a base run's state as its hosts join.
         if cluster.inherited && cluster.is_trunk() && cluster.is_preparing() {
             cluster.parts.iter().try_for_each(|part| self.link(&part.host).map(drop))?;
         }
@@ -65,7 +65,7 @@ impl Farm {
         Ok(())
     }
 
-    /// This is done again with each report of a part's state, since the cluster may not have started, or a link be lost.
+    /// This is done again with each report of a shard's state, since the cluster may not have started, or a link be lost.
     fn ask_to_end(&self, id: ClusterId) {
         let Some(cluster) = self.clusters.get(&id).filter(|cluster| !cluster.is_preparing()) else { return };
         if let Some(reason) = cluster.cut_off.clone().filter(|_| cluster.parts[0].has_guests())

@@ -63,7 +63,7 @@ impl Leader {
         })
     }
 
-    /// Notes a reading that a caller may be told. A caller's cluster is not run again, so if it fails, even under a later
+    /// Notes a reading that a client may be told. A client's cluster is not run again, so if it fails, even under a later
     /// leader, its report must not read lower.
     pub(in crate::farm) fn note_reading(&self, id: ClusterId, cluster: &mut Cluster, reading: Reached) {
         cluster.reached.raise(reading);
@@ -81,7 +81,7 @@ impl Leader {
         }
     }
 
-    /// Takes a cluster off its hosts, along with these writes. Its agents keep an ended part until they are durable.
+    /// Takes a cluster off its hosts, along with these writes. Its agents keep an ended shard until they are durable.
     pub(in crate::farm) fn retire(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
         writes.extend(farm.may_have_results(id).then(|| Write::Delete(cluster_key(id))));
         self.journal.write(writes);
@@ -98,7 +98,7 @@ impl Leader {
         cluster.parts.iter().for_each(|part| self.disown(farm, &part.host, id));
     }
 
-    /// Has an agent remove a part that the farm does not count, once the decision that led to that is durable.
+    /// Has an agent remove a shard that the farm does not count, once the decision that led to that is durable.
     pub(in crate::farm) fn disown(self: &Arc<Self>, farm: &Farm, host: &str, id: ClusterId) {
         let Some(link) = farm.link(host).ok().filter(|_| !farm.may_hold(host, id)).cloned() else { return };
         let (durable, may_move) = (self.journal.next_commit(), farm.clusters.contains_key(&id).then(|| self.clone()));

@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// No caller can give a batch this name.
+/// No client can give a batch this name.
 const BATCH: &str = "(audits)";
 const GAP: Duration = Duration::from_millis(250);
 /// After a replay has differed, up to so many hosts replay the run, its own included.
@@ -106,7 +106,7 @@ impl Leader {
         Some(auditor.spent)
     }
 
-    /// Ends a cluster whose parts are over, if it is an audit's, and says whether it is.
+    /// Ends a cluster whose shards are over, if it is an audit's, and says whether it is.
     pub(in crate::farm) fn end_audit(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) -> bool {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return false };
         let Some(auditor) = cluster.audit.take() else { return false };

@@ -23,7 +23,7 @@ fn peers<'a>(hosts: impl IntoIterator<Item = (&'a String, &'a Host)>) -> Vec<Pee
     living.map(|(name, host)| Peer { name, build: &host.record.agent.build, speed: host.load.speed }).collect()
 }
 
-/// Whether it takes all that it sees of its host from a recording that a caller gave.
+/// Whether it takes all that it sees of its host from a recording that a client gave.
 fn is_replay(cluster: &Cluster) -> bool {
     cluster.episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none())
 }
@@ -102,7 +102,7 @@ impl Leader {
                 Some(why) => {
                     tracing::warn!(host = name, why, "host closed");
                     self.controller.metrics.hosts_closed.inc();
-                    // A stored trunk says which files it saw, but not which host computed and timed it.
+                    // A stored base run says which files it saw, but not which host computed and timed it.
                     if findings.last().is_some_and(|finding| !matches!(finding.flaw, Flaw::Lacks(_))) {
                         self.distrust_stored_trunks();
                     }
@@ -114,7 +114,7 @@ impl Leader {
         }
     }
 
-    /// Callers' clusters stay, since they cannot run again.
+    /// Clients' clusters stay, since they cannot run again.
     fn clear_host(self: &Arc<Self>, farm: &mut Farm, name: &str, reason: &str) {
         for id in farm.clusters_on(name) {
             let Some(cluster) = farm.clusters.get(&id).filter(|it| !is_replay(it)) else { continue };
@@ -136,7 +136,7 @@ impl Leader {
         }
     }
 
-    /// Has a trunk boot again, and gives up all that has grown from it on any host.
+    /// Has a base run boot again, and gives up all that has grown from it on any host.
     fn give_up_trunk(self: &Arc<Self>, farm: &mut Farm, batch: &str, slot: Slot, reason: &str) {
         let Some(open) = farm.queue_mut(batch).and_then(|queue| queue.open_mut(slot)) else { return };
         (open.recorded, open.refused) = Default::default();

@@ -19,7 +19,7 @@ const MOST_LACKS: usize = 8;
 type Then = fn(&Arc<Leader>, &mut Farm, ClusterId);
 
 impl Leader {
-    /// Judges the hosts of a cluster whose parts have all ended, and then goes on, at once if no host need be asked.
+    /// Judges the hosts of a cluster whose shards have all ended, and then goes on, at once if no host need be asked.
     pub(in crate::farm) fn examine(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, then: Then) {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         for part in &mut cluster.parts {

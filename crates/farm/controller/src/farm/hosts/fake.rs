@@ -61,7 +61,7 @@ impl FakeAgent {
         Self::join_moved(leader, agent, parts, &HashMap::new())
     }
 
-    /// With one paused part.
+    /// With one paused shard.
     pub fn join_holding(leader: &Arc<Leader>, name: &str, id: ClusterId, standing: Standing) -> Self {
         Self::join_moved(leader, Self::describe(name), vec![(id, PartState::Paused)], &[(id, standing)].into()).unwrap()
     }
@@ -156,7 +156,7 @@ impl FakeAgent {
     }
 
     /// Serves the next request, if there is one, and gives the cluster that it has started. It refuses to prepare the
-    /// parts for which `refusal` has an error, and ends what it is told to give up.
+    /// shards for which `refusal` has an error, and ends what it is told to give up.
     pub fn serve(&mut self, refusal: impl Fn(u16) -> Option<lockstep_api::Error>) -> Option<ClusterId> {
         match self.messages.try_recv().ok()? {
             ToAgent::Abort(id) => self.end(id, Record::failed(Cause::Aborted, "it was given up")),

@@ -47,7 +47,8 @@ async fn is_refused(agent: &Agent, keys: &tls::Keys) -> bool {
         stream.flush().await?;
         stream.read_exact(&mut answer).await.map(|_| answer == knock)
     };
-    // The kernel takes connections for an agent that is stalled, and a cut can break one. Neither shows that it has gone.
+    // The kernel takes connections for an agent that is stalled, and a network partition can break one. Neither shows
+    // that it has gone.
     let is_anothers =
         |error: io::Error| matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof);
     timeout_at(due, is_echoed).await.is_ok_and(|answer| answer.map_or_else(is_anothers, |is_echoed| !is_echoed))

@@ -1,4 +1,4 @@
-//! The files that a host's last agent has left of callers' clusters, as in an upgrade. Such a cluster has failed, but
+//! The files that a host's last agent has left of clients' clusters, as in an upgrade. Such a cluster has failed, but
 //! the next agent can still hand in its output.
 
 use super::Hosts;
@@ -13,7 +13,7 @@ const MAY_LACK: &str =
     "its agent stopped without ending the cluster, so it has no results, and may lack its last output";
 
 impl Farm {
-    /// The number of a part whose files are wanted. A batch's cluster runs again instead.
+    /// The number of a shard whose files are wanted. A batch's cluster runs again instead.
     pub(super) fn wanted_part(&self, id: ClusterId, host: &str) -> Option<usize> {
         let cluster = self.clusters.get(&id).filter(|cluster| cluster.batch().is_none())?;
         cluster.parts.iter().position(|part| part.host == host && !part.is_over())
@@ -33,7 +33,7 @@ impl Hosts<'_> {
             let (index, name, notices) = (index as u16, member.name.clone(), notices.clone());
             record.members.push(MemberRecord { index, name, notices, ..MemberRecord::default() });
         }
-        // If this is lost with the link, the agent names the part again on the next.
+        // If this is lost with the link, the agent names the shard again on the next.
         drop(farm.call_host(host, id, Request::HandInLeft { part: part as u16, record }));
         self.leader.fail(farm, id, loss);
     }

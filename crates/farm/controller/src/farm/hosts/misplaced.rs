@@ -12,7 +12,7 @@ use std::collections::HashMap;
 const RESTORED: &str = "the farm was restored";
 
 impl Hosts<'_> {
-    /// Compares the parts of an agent that joins with their clusters' records.
+    /// Compares the shards of an agent that joins with their clusters' records.
     pub(super) fn lose_misplaced(
         self,
         farm: &mut Farm,
@@ -32,7 +32,7 @@ impl Hosts<'_> {
         }
     }
 
-    /// It does nothing unless the record has a part on that host. Only a restore can make that the wrong one.
+    /// It does nothing unless the record has a shard on that host. Only a restore can make that the wrong one.
     pub(super) fn lose_to_restore(self, farm: &mut Farm, id: ClusterId, host: &str) {
         if farm.clusters.get(&id).is_some_and(|cluster| cluster.part_on(host).is_some()) {
             let reason = format!("{RESTORED}, and its store does not know the outcome of the cluster's last move");
@@ -47,7 +47,7 @@ impl Hosts<'_> {
             && !loss.reason.starts_with(RESTORED)
             && self.leader.journal.state().is_restored_since(&cluster_key(id))
         {
-            // It outranks what its other parts say of their lost peer.
+            // It outranks what its other shards say of their lost peer.
             let reason = format!("{RESTORED} since its store last recorded the cluster, and {}", loss.reason);
             return Loss { cause: loss.cause.max(Cause::Outage), reason, ..loss };
         }

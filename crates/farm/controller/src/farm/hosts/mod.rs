@@ -235,7 +235,7 @@ impl<'a> Hosts<'a> {
         self.leader.replan.notify_one();
     }
 
-    /// Fences a lost host's part of each cluster for which there is a reason. It no longer counts, and the host is told to
+    /// Fences a lost host's shard of each cluster for which there is a reason. It no longer counts, and the host is told to
     /// remove it if it comes back.
     fn lose_parts(self, farm: &mut Farm, name: &str, why: impl Fn(ClusterId, &Cluster) -> Option<String>) {
         let held = farm.clusters.on(name).filter(|(_, cluster)| cluster.part_on(name).is_some_and(|it| !it.is_over()));
@@ -247,7 +247,7 @@ impl<'a> Hosts<'a> {
     fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, loss: Loss) {
         farm.tell(host, ToAgent::Remove(id));
         let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else { return };
-        // A part that has ended has nothing more to give.
+        // A shard that has ended has nothing more to give.
         if !part.is_over() {
             part.standing = Standing::Lost;
             let loss = self.naming_any_restore(farm, id, loss);

@@ -1,6 +1,6 @@
-//! Giving up on the parts that a living host cannot end, without its consent.
+//! Giving up on the shards that a living host cannot end, without its consent.
 //!
-//! Such a part counts as lost from then on. So whatever its host says of it later is not heard, and it is told to remove it.
+//! Such a shard counts as lost from then on. So whatever its host says of it later is not heard, and it is told to remove it.
 
 use super::Hosts;
 use crate::farm::state::{Cluster, Farm, Loss, Part};
@@ -8,7 +8,7 @@ use lockstep_api::{Cause, ClusterId};
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 
 const TICK: Duration = Duration::from_secs(1);
-/// How long a host whose disk works has to end a part's guests. Its agent uses force after 10 s, and results may be large.
+/// How long a host whose disk works has to end a shard's guests. Its agent uses force after 10 s, and results may be large.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// For how long the hosts of each cluster have been heard since it was to end.

@@ -31,7 +31,7 @@ pub struct Boot {
     pub seed: u64,
     pub date_ns: u64,
     pub past: Past,
-    /// Where a trunk's replica is to pause.
+    /// Where a base run's replica is to pause.
     pub until_ns: Option<PlanNs>,
     pub keeping: Keeping,
     pub sharing: Sharing,

@@ -88,7 +88,7 @@ impl Farm {
     }
 
     fn places(&self, batch: &str) -> Vec<Place<'_>> {
-        // A paused trunk stands for its branch only if it has just one.
+        // A paused base run stands for its branch only if it has just one.
         let is_stock = |id, cluster: &Cluster| cluster.episode.branches.len() > 1 && self.replica(id).is_some();
         let is_forked = |id| self.replica(id).is_some() && self.unforked_branches(id) == 0;
         let own = self.clusters.of(batch).filter(|(id, it)| takes_turns(it) && !is_stock(*id, it) && !is_forked(*id));
@@ -116,7 +116,7 @@ impl Farm {
         self.batches[batch].running_queue().and_then(|queue| queue.open(*slot)).map_or(0, |open| open.pending.len())
     }
 
-    /// The episodes that have no host yet, in their order. It cannot say if many must be forked where their trunks are.
+    /// The episodes that have no host yet, in their order. It cannot say if many must be forked where their base runs are.
     fn queued(&self, queue: &Queue, pacing: &Pacing, running: &HashSet<Heft>) -> Option<Vec<Queued>> {
         if queue.waiting().any(|open| open.pending.len() > 1 || open.job.episode.warp == Warp::Off) {
             return None;
@@ -186,7 +186,7 @@ fn relieve(leader: &Arc<Leader>, farm: &mut Farm, id: ClusterId, target: &str) {
     let leaving = clusters.on(&part.host).filter(|(_, cluster)| !cluster.moves.targets.is_empty()).count();
     let demand = Demand { cores: 0.0, ..demand_of(cluster, part) };
     let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
-    // A save takes as much memory again. A moved cluster shares none with its trunk, so it is larger than it was.
+    // A save takes as much memory again. A moved cluster shares none with its base run, so it is larger than it was.
     let arriving = || clusters.iter().filter(|(_, it)| it.moves.targets.iter().any(|host| host == target)).count();
     if leaving < MOVES_AT_ONCE
         && old.load.available_memory_bytes >= 4 * demand.memory_bytes * (leaving as u64 + 1)

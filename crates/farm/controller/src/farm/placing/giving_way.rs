@@ -1,5 +1,5 @@
-//! A paused trunk uses no core, so it counts against no share. But it holds memory, processes and descriptors, and gives
-//! those up to a batch that has the better right to them, or to a caller's cluster that must move.
+//! A paused base run uses no core, so it counts against no share. But it holds memory, processes and descriptors, and gives
+//! those up to a batch that has the better right to them, or to a client's cluster that must move.
 //! It boots again when its own turn comes.
 
 use crate::farm::{
@@ -11,7 +11,7 @@ use lockstep_api::{ClusterId, Team};
 use lockstep_placing::Quota;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-/// One trunk goes at a time, and its host's figures must show that before the next does.
+/// One base run goes at a time, and its host's figures must show that before the next does.
 const GAP: Duration = Duration::from_secs(1);
 /// Only the first few that keep room are looked at.
 const MOST_KEEPERS: usize = 8;
@@ -19,12 +19,12 @@ const MOST_KEEPERS: usize = 8;
 /// What a team's batches have on hosts.
 #[derive(Clone, Copy, Default)]
 struct Holding {
-    /// A trunk and one branch count as one, since whoever gets a trunk's room will have both.
+    /// A base run and one branch count as one, since whoever gets a base run's room will have both.
     clusters: usize,
     trunks: usize,
 }
 
-/// Takes the batch of each cluster, and whether it is a trunk.
+/// Takes the batch of each cluster, and whether it is a base run.
 fn holdings<'a>(clusters: impl Iterator<Item = (&'a str, bool)>) -> HashMap<Team, Holding> {
     let mut holdings = HashMap::<Team, Holding>::new();
     for (batch, kinds) in clusters.into_group_map() {
@@ -59,7 +59,8 @@ pub fn make_way(leader: &Arc<Leader>, farm: &mut Farm, keepers: &[String]) {
 }
 
 impl Farm {
-    /// Those on these hosts, with their batches. A trunk that has several branches at work is not idle: their ends bring room.
+    /// Those on these hosts, with their batches. A base run that has several branches at work is not idle: their ends
+    /// bring room.
     fn idle_trunks(&self, hosts: impl Iterator<Item = usize>) -> Vec<(ClusterId, &str)> {
         let trunks = hosts.flat_map(|host| &self.plan.parts[host]).filter(|part| part.is_trunk);
         let idle = |id: ClusterId| {

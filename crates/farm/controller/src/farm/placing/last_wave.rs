@@ -1,5 +1,5 @@
 //! The last few episodes of a batch would leave most cores idle while they run, and so would a long one that had waited
-//! for a place. So they start early, and their agent has all take turns.
+//! for a run slot. So they start early, and their agent has all take turns.
 
 use crate::farm::state::{Farm, Open};
 use lockstep_episode::Warp;
@@ -31,7 +31,7 @@ impl Farm {
         let beyond = own.len().checked_sub(cores).filter(|_| own.iter().any(|it| it.placed.elapsed() >= LEAST_AGE))?;
         // Those that take turns end together, so few may before the batch has its first verdict.
         let wave = if queue.last_end_ns.is_some() { cores } else { cores / 2 };
-        // One whose trunk came late need not wait for the smaller ones that started meanwhile.
+        // One whose base run came late need not wait for the smaller ones that started meanwhile.
         let hefts = HashSet::from_iter(own.iter().map(|cluster| cluster.episode.heft()));
         let has_trunk = |prefix| self.warmth.is_warm(name, &prefix) && self.warmth.booting(&prefix).is_empty();
         let is_overtaken = |open: &Open| open.exceeds_any(&hefts) && queue.prefix(open.job.root).is_some_and(has_trunk);

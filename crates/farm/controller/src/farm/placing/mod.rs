@@ -23,7 +23,7 @@ const ROUND_GAP: Duration = Duration::from_millis(10);
 
 /// Rounds are followed by rests this many times as long, so that on a busy farm each serves many events.
 const REST_FACTOR: u32 = 9;
-/// Timers are no finer than the first, so shorter rests add up. The second is all that a free place waits.
+/// Timers are no finer than the first, so shorter rests add up. The second is all that a free run slot waits.
 const RESTS: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(4)];
 
 /// Holds a round whenever there may be new work or new room.

@@ -1,4 +1,4 @@
-//! What a trunk's replica does between two rounds of placing. If it ends meanwhile, its ending takes it away.
+//! What a base run's replica does between two rounds of placing. If it ends meanwhile, its ending takes it away.
 
 use crate::{
     farm::{
@@ -31,7 +31,8 @@ pub async fn arrive(leader: &Leader, id: ClusterId) {
     }
 }
 
-/// Hears of each trunk that a cluster leaves on its way. One that follows a recording has left its trunks by its launch.
+/// Hears of each base run that a cluster leaves on its way. One that follows a recording has left its base runs by its
+/// launch.
 pub async fn await_trunks(leader: &Leader, id: ClusterId, prefix: &Prefix) {
     let refused = |error: &_| tracing::info!(cluster = %id, %error, "a base run is not cached");
     for key in Vec::from_iter(prefix.points.iter().filter(|point| point.is_wanted()).map(|point| point.key)) {
@@ -75,7 +76,7 @@ pub fn is_leaving(farm: &Farm, Cluster { parts, moves, .. }: &Cluster) -> bool {
 
 /// Gives up the idle replicas that a drain cannot move, and those whose hosts have no disk if other hosts can take their branches.
 ///
-/// A trunk may be what fills its disk. So it leaves a cramped host only once, and is otherwise forked there. It always
+/// A base run may be what fills its disk. So it leaves a cramped host only once, and is otherwise forked there. It always
 /// leaves a disk that is quite full.
 fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: Slot) {
     let Some(queue) = farm.batches.get(batch).and_then(|batch| batch.running_queue()) else { return };
@@ -99,7 +100,7 @@ fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str, root: 
             && farm.clusters[&replica.cluster].loss.is_none()
             && farm.is_at_rest(name)
         {
-            // Nothing that ends there will free the disk. It counts as an attempt, since the trunk may be what filled it.
+            // Nothing that ends there will free the disk. It counts as an attempt, since the base run may be what filled it.
             diskless.push((replica.cluster, format!("its trunk was on {}", host.why_closed())));
         }
     }
@@ -117,7 +118,7 @@ async fn locate(leader: Arc<Leader>, id: ClusterId) {
             continue;
         };
         if let Some(open) = leader.farm().job_of(id) {
-            // A trunk pauses only at its episode's times. One that is short of those has ended.
+            // A base run pauses only at its episode's times. One that is short of those has ended.
             let Some(at_ns) = open.job.episode.plan_time(clock_ns, setup_ns) else { return };
             open.locate(id, at_ns, setup_ns);
         }

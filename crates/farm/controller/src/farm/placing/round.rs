@@ -1,4 +1,4 @@
-//! What a batch does with its turn: fork a trunk, boot an episode, or put a trunk on one more host.
+//! What a batch does with its turn: fork a base run, boot an episode, or put a base run on one more host.
 
 mod stocking;
 
@@ -61,7 +61,7 @@ pub struct Round<'a> {
     has_wave: bool,
 }
 
-/// The steps that put a trunk on another host, from the last to the first.
+/// The steps that put a base run on another host, from the last to the first.
 enum Share {
     Follow,
     Record(Replica),
@@ -109,7 +109,7 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Opens or shuts the places that the [last wave](LastWave) has beyond the cores.
+    /// Opens or shuts the run slots that the [last wave](LastWave) has beyond the cores.
     pub fn allow_wave(&mut self, is_allowed: bool) {
         if std::mem::replace(&mut self.has_wave, is_allowed) != is_allowed {
             for (host, starts) in self.farm.agenda.last_wave.iter().flat_map(|wave| &wave.starts) {
@@ -189,7 +189,7 @@ impl<'a> Round<'a> {
         let mut take = |open: &Open, replica: &Replica| {
             let step = Step::of(farm, plan, open, replica).filter(|_| replica.activity == Activity::Idle)?;
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
-            // An only branch has its trunk's place, which may be beyond the cores.
+            // An only branch has its base run's run slot, which may be beyond the cores.
             let has_place = is_ending && open.job.episode.branches.len() == 1;
             let mut takes = |needed| plan.take_beside(step.processes, &step.hosts, needed, urgency);
             ((step.next.0 == replica.at_ns || !is_needed_here)
@@ -216,7 +216,8 @@ impl<'a> Round<'a> {
         true
     }
 
-    /// Has a batch's branches keep the room that comes next on their trunks' hosts, as a boot does, and says whether any did.
+    /// Has a batch's branches keep the room that comes next on their base runs' hosts, as a boot does, and says whether
+    /// any did.
     fn keep_for_branches(&mut self, batch: &str) -> bool {
         let (farm, plan, mut keeps) = (&*self.farm, &mut self.plan, false);
         if plan.room.is_all_kept() {
@@ -231,7 +232,7 @@ impl<'a> Round<'a> {
         keeps
     }
 
-    /// Says so if a batch's branches wait for their trunk's host.
+    /// Says so if a batch's branches wait for their base run's host.
     fn note_held_replica(&mut self, batch: &str) {
         let (farm, plan) = (&*self.farm, &self.plan);
         let why_held = |open: &Open, trunk: &Cluster| {
@@ -256,7 +257,7 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Boots a plain episode or a trunk, or else gives a trunk that has more branches than room another replica.
+    /// Boots a plain episode or a base run, or else gives a base run that has more branches than room another replica.
     fn boot_next(&mut self, batch: &str) -> Result<(), Passed> {
         loop {
             let (last, count) = self.awaiting.get(batch).copied().unzip();
@@ -266,7 +267,7 @@ impl<'a> Round<'a> {
                 return self.share(batch).ok_or(Passed::Blocked);
             };
             let (file, files) = (queue.open(root).expect("it is waiting").job.file, queue.source.files());
-            // The longest come first, so the places that were meant for them end with the first that is not.
+            // The longest come first, so the run slots that were meant for them end with the first that is not.
             let open = queue_of(self.farm, batch).open(root).expect("it is waiting");
             if self.wave().and_then(|wave| wave.overtakers.as_ref()).is_some_and(|hefts| !open.exceeds_any(hefts)) {
                 self.allow_wave(false);
@@ -315,7 +316,7 @@ impl<'a> Round<'a> {
         None
     }
 
-    /// Places a trunk on a host that keeps its prefix, or else on one that is not booting that already.
+    /// Places a base run on a host that keeps its prefix, or else on one that is not booting that already.
     fn boot_near_trunk(&mut self, batch: &str, root: Slot, prefix: &Prefix) -> bool {
         let booting = self.booting(prefix);
         self.copy_kept_trunk(batch, root, prefix, &booting)
@@ -332,7 +333,8 @@ impl<'a> Round<'a> {
         self.try_start(batch, root, Start::Anywhere, prefix.stops_ns.is_none(), is_warm)
     }
 
-    /// Places a job if one of the chosen hosts has room. A trunk that `is_copy` of a kept one takes only what its branch will.
+    /// Places a job if one of the chosen hosts has room. A base run that `is_copy` of a cached one takes only what its
+    /// branch will.
     fn try_start(
         &mut self,
         batch: &str,
@@ -365,7 +367,7 @@ impl<'a> Round<'a> {
         let awaited = || farm.hosts.iter().filter(|(name, host)| host.is_expected() || fitness.is_proven(name));
         let hopes = || awaited().filter(|(name, _)| is_fit(name));
         let lacks_hosts = fitness.has_refusals() && hopes().take(spread).count() < spread;
-        // A host that has refused one part may take another.
+        // A host that has refused one shard may take another.
         let arrange = |is_usable: &dyn Fn(&str) -> bool| {
             let mut usable = Vec::from_iter(awaited().map(|(name, _)| name).filter(|name| is_usable(name)));
             usable.sort_by_key(|name| (size.lot(name), suspects.contains(name.as_str())));
@@ -375,7 +377,7 @@ impl<'a> Round<'a> {
         let usable: [&dyn Fn(&str) -> bool; 3] = [&has_room, &|host| farm.hosts[host].is_open(), &|_| true];
         let arranged = lacks_hosts.then(|| usable.into_iter().find_map(arrange)).flatten();
         let is_arranged = |host: &str| arranged.iter().flatten().any(|own| own == host);
-        // Once some part has no host left that has not refused it, the next refusal is its verdict.
+        // Once some shard has no host left that has not refused it, the next refusal is its verdict.
         let last_resort = lacks_hosts && arranged.is_none();
         let is_proven = |host: &str| fitness.is_proven(host);
         let starved = &farm.evidence.starved;
@@ -415,7 +417,7 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    /// Takes the next step to put a trunk on a machine that has room. It never keeps room from another batch.
+    /// Takes the next step to put a base run on a machine that has room. It never keeps room from another batch.
     fn share(&mut self, batch: &str) -> Option<()> {
         let (farm, queue) = (&*self.farm, queue_of(self.farm, batch));
         let agents_of = |replica: &Replica| {

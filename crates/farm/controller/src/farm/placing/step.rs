@@ -1,4 +1,4 @@
-//! What a paused trunk needs of its hosts for its next branch.
+//! What a paused base run needs of its hosts for its next branch.
 
 use super::replicas::is_leaving;
 use crate::farm::state::{Farm, Open, Pending, Plan, Replica};
@@ -13,7 +13,7 @@ pub struct Step {
     pub demand: Demand,
     /// On the way there, that is only a core.
     pub needed: Demand,
-    /// Those that the trunk and its copies have.
+    /// Those that the base run and its copies have.
     pub processes: u64,
 }
 
@@ -23,7 +23,7 @@ impl Step {
         let cluster =
             farm.clusters.get(&replica.cluster).filter(|cluster| cluster.is_paused() && replica.is_paused())?;
         let (hosts, now) = (cluster.hosts(), Instant::now());
-        // Only its own branches can use up a trunk that fills a disk, so they go on one at a time.
+        // Only its own branches can use up a base run that fills a disk, so they go on one at a time.
         let can_work =
             |host: &String| farm.hosts[host].can_work() || farm.hosts[host].is_cramped() && farm.is_at_rest(host);
         if is_leaving(farm, cluster) || !hosts.iter().all(can_work) {

@@ -123,7 +123,7 @@ async fn start(leader: &Arc<Leader>, agent: &mut FakeAgent, clock_ns: u64) -> Cl
     tokio::join!(Steering::of(leader).start(request, <_>::default(), false), serve).0.unwrap().id
 }
 
-/// Boots a trunk, and has it pause at its first fork.
+/// Boots a base run, and has it pause at its first fork.
 async fn pause_trunk(agent: &mut FakeAgent) -> ClusterId {
     let trunk = agent.launch().await;
     let settle = agent.next_call().await;

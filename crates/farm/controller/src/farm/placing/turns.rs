@@ -23,7 +23,7 @@ pub enum Next {
     Never,
 }
 
-/// Gives out free places.
+/// Gives out free run slots.
 pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
     farm.plan();
     for (batch, root) in take(&mut farm.agenda.jobs) {
@@ -60,7 +60,7 @@ pub fn hold_round(leader: &Arc<Leader>, farm: &mut Farm) -> Next {
         (0..MOST_TURNS).all(|_| !round.is_full() && round.grants() < allowance && give_turn(&mut round, &mut turns));
     let is_held_back = round.grants() >= allowance;
     if round.is_full() {
-        // A trunk may still have to be forked, or a small cluster may pass. The rotation finds those that did not change.
+        // A base run may still have to be forked, or a small cluster may pass. The rotation finds those that did not change.
         let mut rest = turns.among(&batches);
         while give_turn(&mut round, &mut rest) {}
     }

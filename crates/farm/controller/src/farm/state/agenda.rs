@@ -26,9 +26,9 @@ pub struct Agenda {
     had_open_host: bool,
     /// Those of them that have something to start.
     pub turns: Shares<String>,
-    /// When any batch last got a place.
+    /// When any batch last got a run slot.
     pub served: Served,
-    /// Trunks have lately been looked at, for one that must give way.
+    /// Base runs have lately been looked at, for one that must give way.
     pub is_making_way: bool,
     pub last_wave: Option<LastWave>,
 }
@@ -38,7 +38,7 @@ pub struct LastWave {
     pub batch: String,
     /// How many more episodes may start on some hosts. They are counted, since one that waits for its turn seems to need no core.
     pub starts: HashMap<String, usize>,
-    /// If set, those places are only for episodes that exceed one of these. They may have to wait for a snapshot.
+    /// If set, those run slots are only for episodes that exceed one of these. They may have to wait for a snapshot.
     pub overtakers: Option<HashSet<Heft>>,
 }
 

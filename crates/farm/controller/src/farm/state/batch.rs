@@ -94,7 +94,7 @@ pub struct BatchRecord {
     #[serde(default)]
     pub packed: u64,
     pub ended_at_s: Option<u64>,
-    /// Its results are being deleted, and callers no longer see it.
+    /// Its results are being deleted, and clients no longer see it.
     pub removed: bool,
 }
 
@@ -134,7 +134,7 @@ pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
 }
 
 impl BatchRecord {
-    /// Notes what callers need to know of its submission.
+    /// Notes what clients need to know of its submission.
     pub fn note(&mut self, submission: &Submission) {
         let (mut namesakes, mut bytes) = (RoaringBitmap::from_iter(submission.namesakes()), Vec::new());
         namesakes.optimize();
@@ -222,7 +222,7 @@ impl Batch {
         self.running_queue().map_or(0, Queue::queued)
     }
 
-    /// Its place in the object store. A later batch may have the same id.
+    /// Its location in the object store. A later batch may have the same id.
     pub fn folder(&self, id: &str) -> String {
         format!("{id}-{}", self.record.submitted_at_ns)
     }

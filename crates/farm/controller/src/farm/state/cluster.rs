@@ -15,7 +15,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Origin {
-    /// Started or forked by a caller, from the episode with this digest.
+    /// Started or forked by a client, from the episode with this digest.
     Caller {
         episode: String,
         #[serde(default, skip_serializing_if = "Team::is_operator")]
@@ -61,11 +61,11 @@ impl Part {
 /// How far a cluster has come. It never goes back, and may leave the farm at any point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Life {
-    /// Its parts say whether it is starting, running or paused.
+    /// Its shards say whether it is starting, running or paused.
     OnHosts,
-    /// A part has ended, and has begun to hand in its output.
+    /// A shard has ended, and has begun to hand in its output.
     HandingIn,
-    /// Nothing more is to come from its parts, and its ending is being stored.
+    /// Nothing more is to come from its shards, and its ending is being stored.
     Closing,
     /// The same, and its search has heard of that ending already, and wants the output that it withheld.
     Wanted,
@@ -86,9 +86,9 @@ pub struct Cluster {
     pub episode: Arc<Episode>,
     pub kind: Kind,
     pub source: Option<ClusterId>,
-    /// It has a source, or was placed where a kept trunk can stand in for its boot.
+    /// It has a source, or was placed where a cached base run can stand in for its boot.
     pub is_copy: bool,
-    /// Names the sandbox whose limit on processes it shares with all that grew from one kept trunk.
+    /// Names the sandbox whose limit on processes it shares with all that grew from one cached base run.
     pub kin: Option<ClusterId>,
     /// Set for a replica that follows its head's recording, to where that ends.
     pub horizon_ns: Option<PlanNs>,
@@ -107,12 +107,12 @@ pub struct Cluster {
     /// The writes of its results that are under way.
     pub storing: TaskTracker,
     pub life: Life,
-    /// A part has had leave to hand in by a route that the leader cannot cut.
+    /// A shard has had leave to hand in by a route that the leader cannot cut.
     pub may_write_late: bool,
     pub loss: Option<Loss>,
     /// It is known to have failed or timed out before its record has come, as it is while it collects evidence.
     pub has_failed: bool,
-    /// Once it is closing, those of each part that has ended, with its host.
+    /// Once it is closing, those of each shard that has ended, with its host.
     pub lookups: Vec<(String, lockstep_record::Lookups)>,
     /// For its report: what was in doubt about its hosts as it ended.
     pub host_notices: Vec<String>,
@@ -121,9 +121,9 @@ pub struct Cluster {
     pub owner: Option<Owner>,
     /// Why it is to end now, with the output that it has.
     pub cut_off: Option<String>,
-    /// An earlier leader placed it, and may have stored its ending. That is ruled out once all its parts are heard to live.
+    /// An earlier leader placed it, and may have stored its ending. That is ruled out once all its shards are heard to live.
     pub inherited: bool,
-    /// For a caller's copy, this is cancelled once its fork is confirmed.
+    /// For a client's copy, this is cancelled once its fork is confirmed.
     pub confirmed: Option<CancellationToken>,
     pub status: Arc<SharedRead<lockstep_api::Cluster>>,
     /// Cancelled when the cluster leaves the farm's state.
@@ -184,7 +184,7 @@ impl Cluster {
         self.parts.iter().any(|part| part.standing == Standing::Held(PartState::Preparing))
     }
 
-    /// Whether this leader is booting it for a batch, which a lost link does not stop. A caller is told at once.
+    /// Whether this leader is booting it for a batch, which a lost link does not stop. A client is told at once.
     pub fn start_goes_on(&self) -> bool {
         self.batch().is_some() && self.source.is_none() && !self.inherited && self.loss.is_none()
     }
@@ -209,7 +209,7 @@ impl Cluster {
         self.parts.iter().map(|part| part.host.clone()).collect()
     }
 
-    /// Of the parts that have ended.
+    /// Of the shards that have ended.
     pub fn records(&self) -> impl Iterator<Item = &Record> {
         self.parts.iter().filter_map(|part| match &part.standing {
             Standing::Held(PartState::Ended(record, _)) => Some(&**record),
@@ -221,7 +221,7 @@ impl Cluster {
         self.parts.iter().find(|part| part.host == host)
     }
 
-    /// Its part on a host, unless that has been fenced.
+    /// Its shard on a host, unless that has been fenced.
     pub fn part_on_mut(&mut self, host: &str) -> Option<&mut Part> {
         self.parts.iter_mut().find(|part| part.host == host && part.standing != Standing::Lost)
     }
@@ -230,7 +230,7 @@ impl Cluster {
         self.loss.is_none() && self.parts.iter().all(|part| part.standing == Standing::Held(PartState::Paused))
     }
 
-    /// What it uses left to itself, once every part has been measured.
+    /// What it uses left to itself, once every shard has been measured.
     pub fn measured(&self) -> Option<Demand> {
         let is_running = |part: &Part| part.standing == Standing::Held(PartState::Running);
         if matches!(self.origin, Origin::Caller { .. }) || !self.parts.iter().all(is_running) {

@@ -1,5 +1,5 @@
-//! Keeps the plan up to date. A part is counted again when its cluster has changed or its host has reported on it.
-//! The host's parts are then added up anew, since subtracting would drift, and cannot undo a maximum.
+//! Keeps the plan up to date. A shard is counted again when its cluster has changed or its host has reported on it.
+//! The host's shards are then added up anew, since subtracting would drift, and cannot undo a maximum.
 
 use super::{
     cluster::{Cluster, Origin, Part, Standing},
@@ -111,7 +111,7 @@ impl Farm {
         cluster.is_trunk() && self.replica(id).is_some()
     }
 
-    /// Whether it is paused, and will stay so. A trunk that has been told to move on will not, though its hosts have not
+    /// Whether it is paused, and will stay so. A base run that has been told to move on will not, though its hosts have not
     /// said so yet. A batch's other clusters pause only for a moment, as a copy does until its fork is committed.
     fn is_at_ease(&self, id: ClusterId, cluster: &Cluster) -> bool {
         cluster.is_paused() && self.replica(id).map_or(cluster.batch().is_none(), |replica| replica.is_paused())
@@ -137,7 +137,7 @@ impl Farm {
         Counted { cluster: id, is_trunk: cluster.is_trunk(), placed, usage: self.usage(id, cluster, host) }
     }
 
-    /// What a cluster's part takes of its host.
+    /// What a cluster's shard takes of its host.
     fn usage(&self, id: ClusterId, cluster: &Cluster, host: &str) -> Usage {
         let mut usage = Usage::default();
         let Some(part) = cluster.part_on(host).filter(|part| part.standing != Standing::Lost) else { return usage };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// For this long after a shortage a host starts nothing, and more failures count as the same one.
 const REST: Duration = Duration::from_millis(1250);
-/// A host gains one part with each verdict, and this often.
+/// A host gains one shard with each verdict, and this often.
 const GAIN_GAP: Duration = Duration::from_secs(10);
 
 pub struct Crowding {
@@ -37,12 +37,12 @@ impl Crowding {
         self.since_shortage += gap;
     }
 
-    /// Takes in a shortage with this many parts on the host, and says whether the one that failed had company.
+    /// Takes in a shortage with this many shards on the host, and says whether the one that failed had company.
     pub(super) fn cut(&mut self, paused: usize, working: usize) -> bool {
         if self.is_resting() {
             return true;
         }
-        // Whatever one part alone ran into, fewer would not have helped.
+        // Whatever one shard alone ran into, fewer would not have helped.
         let most_parts = if working > 1 { paused + working / 2 } else { self.most_parts() };
         *self = Self { most_parts, since_shortage: Duration::ZERO };
         working > 1

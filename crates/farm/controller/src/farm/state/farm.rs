@@ -34,22 +34,22 @@ pub struct Farm {
     pub hosts: Tracked<String, Host>,
     pub batches: Tracked<String, Batch>,
     pub clusters: Clusters,
-    /// Callers' clusters that have ended, with the date, until they are removed.
+    /// Clients' clusters that have ended, with the date, until they are removed.
     pub ended: HashMap<ClusterId, u64>,
     /// It leaves out the operator.
     pub ended_teams: HashMap<ClusterId, Team>,
     /// Of the teams that have been given one.
     pub shares: HashMap<Team, Share>,
     pub ended_uploads: HashMap<ClusterId, HashSet<String>>,
-    /// Callers' clusters whose episodes cannot be read from the object store. Their hosts keep them meanwhile.
+    /// Clients' clusters whose episodes cannot be read from the object store. Their hosts keep them meanwhile.
     pub stranded: HashMap<ClusterId, (ClusterRecord, Error)>,
     /// The copies of each fork that an earlier leader left unconfirmed, while they are stranded.
     pub doubted: Vec<Vec<ClusterId>>,
-    /// Callers' clusters that have an owner.
+    /// Clients' clusters that have an owner.
     pub leases: HashMap<ClusterId, Lease>,
     /// Those that have renewed their leases since the batches' were last counted.
     pub renewed_owners: HashSet<(Team, String)>,
-    /// New clusters whose caller has yet to say that it has their ids, with the time since it was told them.
+    /// New clusters whose client has yet to say that it has their ids, with the time since it was told them.
     pub unclaimed: HashMap<ClusterId, Option<Duration>>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
     pub discarded: HashMap<ClusterId, TaskTracker>,

@@ -53,7 +53,7 @@ impl Fitnesses {
     }
 }
 
-/// Which part of a cluster, and of how many. A host checks only its own part's members.
+/// Which shard of a cluster, and of how many. A host checks only its own shard's members.
 type Share = (usize, usize);
 
 #[derive(Default)]
@@ -65,7 +65,7 @@ pub struct Fitness {
 }
 
 impl Fitness {
-    /// Takes in that one of a cluster's hosts has refused its part.
+    /// Takes in that one of a cluster's hosts has refused its shard.
     pub fn note_refusal(&mut self, hosts: &[String], host: &str) {
         let Some(part) = hosts.iter().position(|own| own == host) else { return };
         self.refused.entry(host.to_owned()).or_default().insert((part, hosts.len()));
@@ -87,7 +87,7 @@ impl Fitness {
             .collect()
     }
 
-    /// Gives each part one of these hosts that has not refused it, if there is a way.
+    /// Gives each shard one of these hosts that has not refused it, if there is a way.
     pub fn arrange(&self, hosts: &[&String], parts: usize) -> Option<Vec<String>> {
         let may =
             |host: usize, part: usize| !self.refused.get(hosts[host]).is_some_and(|own| own.contains(&(part, parts)));
@@ -115,7 +115,7 @@ impl Fitness {
     }
 }
 
-/// Finds a host for a part, and moves other parts on if need be.
+/// Finds a host for a shard, and moves other shards on if need be.
 fn seat(part: usize, may: &dyn Fn(usize, usize) -> bool, part_on: &mut [Option<usize>], tried: &mut [bool]) -> bool {
     for host in 0..part_on.len() {
         if !tried[host] && may(host, part) {

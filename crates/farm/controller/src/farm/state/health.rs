@@ -11,7 +11,7 @@ use lockstep_record::module_folder;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Sound hosts differ by a factor of two, and one that is five times slower gives wrong verdicts.
+/// Healthy hosts differ by a factor of two, and one that is five times slower gives wrong verdicts.
 const TOO_SLOW: f64 = 3.0;
 /// A closed host must do a little better than that, or one at the edge would open and close by turns.
 const STILL_TOO_SLOW: f64 = 2.5;

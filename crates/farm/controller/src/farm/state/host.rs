@@ -30,7 +30,7 @@ pub struct Host {
     pub record: HostRecord,
     pub link: Option<Arc<Link>>,
     pub liveness: HostLiveness,
-    /// Its last report, without the parts and the trunks.
+    /// Its last report, without the shards and the base runs.
     pub load: Load,
     pub crowding: Crowding,
     pub cpu_share: CpuShare,

@@ -23,7 +23,7 @@ pub struct Open {
     pub pending: BTreeSet<Pending>,
     /// How many slots have not ended.
     pub unfinished: usize,
-    /// The clusters that run its trunk.
+    /// The clusters that run its base run.
     pub replicas: Vec<Replica>,
     pub recording: Recording,
     /// The head whose recording was last asked for.
@@ -91,7 +91,7 @@ impl Open {
         slot.branch.is_none() && !self.job.branches.is_empty()
     }
 
-    /// Gives the write that lets a later leader go on with the same trunk.
+    /// Gives the write that lets a later leader go on with the same base run.
     pub fn save_recording(&self, id: &str) -> Write {
         Write::put(recording_key(id, self.job.root), &(self.job.root, &self.recording))
     }

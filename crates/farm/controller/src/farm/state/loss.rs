@@ -21,7 +21,7 @@ pub struct Loss {
     /// Its host was drained, which no episode can bring about.
     #[serde(default)]
     pub was_drained: bool,
-    /// It ran on a host that has been closed, or grew from a trunk that did.
+    /// It ran on a host that has been closed, or grew from a base run that did.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub of_sick_host: bool,
     /// If it failed there, the files that it lacked and most hosts have.
@@ -73,7 +73,7 @@ impl Loss {
         }
     }
 
-    /// A failure that the cluster's own parts tell of.
+    /// A failure that the cluster's own shards tell of.
     pub fn reported(record: &Record) -> Self {
         Self::new(record.cause.unwrap_or_else(unknown), record.reason.clone().unwrap_or_default())
     }
@@ -135,7 +135,7 @@ impl From<Error> for Loss {
             ErrorKind::NoRoom => Cause::NoRoom,
             ErrorKind::DiskFull => Cause::DiskFull,
             ErrorKind::Internal | ErrorKind::Unauthorized | ErrorKind::Forbidden => Cause::HostFault,
-            // Its source or one of its parts has ended, and that says why.
+            // Its source or one of its shards has ended, and that says why.
             ErrorKind::Conflict | ErrorKind::Overtaken => Cause::Aborted,
             ErrorKind::NotFound | ErrorKind::Damaged => Cause::Broken,
         };

@@ -18,7 +18,7 @@ pub struct Moves {
     pub register: Register,
     /// Cancelled, and replaced, as it changes hosts.
     pub next: CancellationToken,
-    /// The hosts to which it is being moved, which may hold a part that the farm does not count yet.
+    /// The hosts to which it is being moved, which may hold a shard that the farm does not count yet.
     pub targets: Vec<String>,
     /// Ends the try that is under way, unless it has been decided.
     pub give_up: CancellationToken,
@@ -41,10 +41,10 @@ pub struct Moves {
     pub is_unmoved: bool,
 }
 
-/// Keeps calls from a cluster's parts while it moves, so that each reaches the host that has it afterwards, in order.
+/// Keeps calls from a cluster's shards while it moves, so that each reaches the host that has it afterwards, in order.
 pub struct Gate {
     pub to: Placement,
-    /// Until then, callers may finish what they have begun.
+    /// Until then, clients may finish what they have begun.
     pub is_shut: bool,
     fenced: Option<Fenced>,
     waiting: Vec<(usize, Request, oneshot::Sender<Call>)>,
@@ -77,7 +77,7 @@ impl Gate {
         async { call.await.map_err(|_| ErrorKind::Conflict.because("the cluster has ended"))?.await }.boxed()
     }
 
-    /// Takes in what part 0 said as it was fenced.
+    /// Takes in what shard 0 said as it was fenced.
     pub fn note_fenced(&mut self, fenced: Fenced) {
         self.fenced = Some(fenced);
         for (part, request, sender) in std::mem::take(&mut self.waiting) {
@@ -85,7 +85,7 @@ impl Gate {
         }
     }
 
-    /// A hold's caller cannot wait for as long as a move may take, and need not: its lease starts afresh afterwards.
+    /// A hold's client cannot wait for as long as a move may take, and need not: its lease starts afresh afterwards.
     fn answer_or_keep(&mut self, part: usize, request: Request, sender: oneshot::Sender<Call>) {
         match (&self.fenced, request) {
             (Some(Fenced { clock_ns, holds }), Request::Command(Command::Renew { lease, lease_ms }))
@@ -128,7 +128,7 @@ impl Drain {
         Some(left.saturating_sub(self.since.map(|since| since.elapsed()).unwrap_or_default()))
     }
 
-    /// Whether half of its time has gone, so that moves wait for callers no longer.
+    /// Whether half of its time has gone, so that moves wait for clients no longer.
     pub fn is_pressing(&self) -> bool {
         self.time_left()
             .zip(self.deadline_ms)

@@ -33,16 +33,16 @@ impl Backlog {
     }
 }
 
-/// A part as it was last counted.
+/// A shard as it was last counted.
 pub struct Counted {
     pub cluster: ClusterId,
     pub is_trunk: bool,
-    /// Unless it is a caller's.
+    /// Unless it is a client's.
     pub placed: Option<Instant>,
     pub usage: Usage,
 }
 
-/// As [`Room::open_ways`] wants it. A trunk is not among the earlier parts, since work that passes could keep it there.
+/// As [`Room::open_ways`] wants it. A base run is not among the earlier shards, since work that passes could keep it there.
 fn split(parts: &[Counted], since: Instant) -> [Usage; 2] {
     let is_earlier = |part: &Counted| part.placed.is_none_or(|placed| placed < since && !part.is_trunk);
     [true, false].map(|wanted| parts.iter().filter(|part| is_earlier(part) == wanted).map(|part| &part.usage).sum())
@@ -60,9 +60,9 @@ pub struct Plan {
     /// The same clusters, by their teams.
     pub running_by_team: Groups,
     pub backlog: Backlog,
-    /// The first moving part that has found no room.
+    /// The first moving shard that has found no room.
     pub unplaced_part: Option<MovingPart>,
-    /// The hosts whose room the last round kept for a caller's cluster that must move.
+    /// The hosts whose room the last round kept for a client's cluster that must move.
     pub kept_for_caller: Vec<usize>,
 }
 
@@ -88,7 +88,7 @@ impl Plan {
         hosts.into_iter().map(|host| self.names[host].clone()).collect()
     }
 
-    /// Whether a trunk and a branch of it would fit among kin that have this many processes.
+    /// Whether a base run and a branch of it would fit among kin that have this many processes.
     pub fn has_room_among(&self, processes: u64, host: &str, demand: Demand) -> bool {
         self.index(host).is_some_and(|host| self.room.fits_in_group(host, processes + 2 * demand.processes))
     }
@@ -149,7 +149,7 @@ impl Plan {
         self.room.has_larger(size, self.spread(episode, size))
     }
 
-    /// Whether a host has room just now for a part of a cluster, and is not too small for it.
+    /// Whether a host has room just now for a shard of a cluster, and is not too small for it.
     pub fn takes(&self, host: &str, episode: &Episode, demand: Demand, size: Size) -> bool {
         let shape = (size, self.spread(episode, size));
         self.index(host)
@@ -180,7 +180,7 @@ impl Plan {
         self.names_of(hosts).pop()
     }
 
-    /// Chooses a host for a part that is moving. It cannot wait for a core, so if none is free, one is drawn by lot.
+    /// Chooses a host for a shard that is moving. It cannot wait for a core, so if none is free, one is drawn by lot.
     /// Those that are `shunned` come after all others, in that order.
     pub fn place_part(&mut self, part: MovingPart, shunned: &[String]) -> Option<String> {
         let MovingPart { demand, ref excluded, .. } = part;
@@ -196,7 +196,7 @@ impl Plan {
         self.names_of(hosts?).pop()
     }
 
-    /// Comes first in a round, or a long queue would take all the room that a moving part waits for.
+    /// Comes first in a round, or a long queue would take all the room that a moving shard waits for.
     pub fn keep_room_for_move(&mut self) {
         self.kept_for_caller.clear();
         let Some(MovingPart { demand, excluded, is_callers }) = &self.unplaced_part else { return };

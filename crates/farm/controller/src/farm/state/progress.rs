@@ -37,7 +37,7 @@ impl Progress {
         }
     }
 
-    /// Takes in where the clusters of one part are now.
+    /// Takes in where the clusters of one shard are now.
     pub fn look<'a>(&mut self, clusters: impl Iterator<Item = (ClusterId, &'a Cluster)>, now: Instant) {
         let seconds = self.looked.replace(now).map_or(0.0, |then| (now - then).as_secs_f64());
         self.paces.age(seconds);

@@ -53,7 +53,7 @@ pub struct Queue {
     /// The roots that have something pending, by their ranks.
     waiting: BTreeSet<(u32, Slot)>,
     pub losses: BTreeMap<Slot, Vec<Loss>>,
-    /// What earlier leaders stored for trunks that this one has not come to.
+    /// What earlier leaders stored for base runs that this one has not come to.
     pub recordings: HashMap<Slot, Recording>,
     hopeless: HashSet<Slot>,
     pub fitness: Fitnesses,
@@ -73,7 +73,7 @@ pub struct Queue {
     pub progress: Progress,
     /// As [`Source::shared_trunks`] gave it when the first job was taken, less what has been placed since.
     shared_trunks: Option<HashMap<PrefixKey, u32>>,
-    /// The trunks whose episodes' files have been sent ahead.
+    /// The base runs whose episodes' files have been sent ahead.
     pub sent_ahead: HashSet<PrefixKey>,
 }
 
@@ -140,7 +140,7 @@ impl Queue {
         self.source.left().unwrap_or(0) + self.waiting().map(|open| open.pending.len() as u64).sum::<u64>()
     }
 
-    /// A trunk that is being stopped counts too, since one of its branches gets its verdict.
+    /// A base run that is being stopped counts too, since one of its branches gets its verdict.
     pub fn running(&self, state: BatchState) -> u64 {
         let stopping = |open: &Open| if state == BatchState::Cancelled { open.replicas.len() } else { 0 };
         self.open.values().map(|open| (open.unfinished - open.pending.len() + stopping(open)) as u64).sum()
@@ -161,14 +161,15 @@ impl Queue {
         waiting.filter(|open| open.is_wanted_by(&*self.source))
     }
 
-    /// Has the trunks of the other jobs give up their room, once they have come to a fork.
+    /// Has the base runs of the other jobs give up their room, once they have come to a fork.
     pub fn relocate_unwanted(&mut self) {
         let unwanted =
             self.open.values_mut().filter(|open| !open.pending.is_empty() && !open.is_wanted_by(&*self.source));
         unwanted.flat_map(|open| &mut open.replicas).for_each(|replica| replica.must_relocate = true);
     }
 
-    /// What a job's pending branches would ask of a kept trunk. One that has failed by itself, or by a sick host, trusts none.
+    /// What a job's pending branches would ask of a cached base run. One that has failed by itself, or by a sick host,
+    /// trusts none.
     pub fn prefix(&self, root: Slot) -> Option<Prefix> {
         let open = self.open(root)?;
         let has_failed =
@@ -183,7 +184,7 @@ impl Queue {
         })
     }
 
-    /// The digests of its trunks' recordings.
+    /// The digests of its base runs' recordings.
     pub fn uploads(&self) -> impl Iterator<Item = &String> {
         self.open.values().map(|open| &open.recording).chain(self.recordings.values()).filter_map(Recording::digest)
     }
@@ -283,7 +284,7 @@ impl Queue {
             .collect()
     }
 
-    /// Each attempt that a slot has lost, its trunk's included.
+    /// Each attempt that a slot has lost, its base run's included.
     pub fn retries(&self, slot: Slot) -> Vec<Loss> {
         let slots = slot.branch.map(|_| slot.root()).into_iter().chain([slot]);
         slots.filter_map(|slot| self.losses.get(&slot)).flatten().cloned().collect()
@@ -333,7 +334,7 @@ impl Queue {
         Some(write)
     }
 
-    /// Has a slot run again. A trunk needs nothing, since it boots again for the branches that still wait.
+    /// Has a slot run again. A base run needs nothing, since it boots again for the branches that still wait.
     fn put_back(&mut self, slot: Slot) {
         if let Some(open) = self.open.get_mut(&slot.root()).filter(|open| !open.is_trunk(slot)) {
             open.pending.insert(place_of(&open.job, slot.branch));

@@ -1,10 +1,10 @@
-//! A cluster that runs a trunk, and the recording that it may follow.
+//! A cluster that runs a base run, and the recording that it may follow.
 
 use lockstep_api::ClusterId;
 use lockstep_episode::{ForkPoint, PlanNs, Source};
 use serde::{Deserialize, Serialize};
 
-/// What other hosts need to run a trunk.
+/// What other hosts need to run a base run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Recording {
     None,
@@ -13,7 +13,7 @@ pub enum Recording {
     Stored {
         upload: Source,
         until_ns: PlanNs,
-        /// The seed and date that the head booted with, which are another job's if it is a copy of a kept trunk.
+        /// The seed and date that the head booted with, which are another job's if it is a copy of a cached base run.
         #[serde(default)]
         boot: Option<(u64, u64)>,
         /// Where it changed from one episode's seed to the next one's.
@@ -23,7 +23,7 @@ pub enum Recording {
         #[serde(default)]
         booted_as: Option<ClusterId>,
     },
-    /// The trunk cannot be replayed, so its branches stay where it ran.
+    /// The base run cannot be replayed, so its branches stay where it ran.
     Impossible,
 }
 
@@ -33,7 +33,7 @@ impl Recording {
     }
 }
 
-/// A cluster that runs a trunk.
+/// A cluster that runs a base run.
 #[derive(Clone, Copy, Debug)]
 pub struct Replica {
     pub cluster: ClusterId,
@@ -44,7 +44,7 @@ pub struct Replica {
     /// The cluster time at which it completed its set-up. Only an inherited one is asked for that.
     pub setup_ns: Option<u64>,
     pub activity: Activity,
-    /// Its branches keep failing on its hosts, or those are being drained, so the trunk is to run on others.
+    /// Its branches keep failing on its hosts, or those are being drained, so the base run is to run on others.
     pub must_relocate: bool,
     /// It was last forked on a host with little disk, so it is given up if a branch is lost.
     pub is_cramped: bool,

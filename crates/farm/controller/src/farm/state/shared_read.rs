@@ -1,4 +1,5 @@
-//! Sharing a reading that stops a cluster among its callers, so that however many they are, the cluster runs half of the time.
+//! Sharing a reading that stops a cluster among its clients, so that however many they are, the cluster runs half of
+//! the time.
 
 use std::time::Duration;
 use tokio::{sync::Mutex, time::Instant};

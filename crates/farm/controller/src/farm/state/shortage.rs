@@ -15,7 +15,7 @@ impl Farm {
 
     /// A shortage is excused if something else may have caused it, or if the cluster can have more memory next time.
     fn note_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
-        // What callers' clusters take of the memory is weighed apart.
+        // What clients' clusters take of the memory is weighed apart.
         let (is_weighed, mut is_alone) = (loss.is_of_memory() && self.clusters[&id].batch().is_some(), true);
         let has_neighbours = self.has_neighbours(id);
         for name in self.clusters[&id].hosts() {
@@ -27,7 +27,7 @@ impl Farm {
             let is_over = loss.cause == Cause::DiskFull && working.len() <= 1;
             if let Some(host) = self.hosts.get_mut(&name).filter(|host| !is_over || host.crowding.is_resting()) {
                 loss.of_host |= host.crowding.cut(paused.len(), working.len()) || host.load.available_processes == 0;
-                // Agents on one machine may share a disk, and half of their work is then less than a part for each.
+                // Agents on one machine may share a disk, and half of their work is then less than a shard for each.
                 if has_neighbours && working.len() <= 1 && !host.has_disk() {
                     host.crowding.most_parts = paused.len();
                 }
@@ -50,7 +50,8 @@ impl Farm {
         working.flat_map(|other| &other.parts).any(is_near)
     }
 
-    /// A cluster that was alone is too large only if it could have most of its hosts' memory, and callers' clusters held little.
+    /// A cluster that was alone is too large only if it could have most of its hosts' memory, and clients' clusters
+    /// held little.
     fn note_memory_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
         self.plan();
         let (cluster, plan) = (&self.clusters[&id], &self.plan);

@@ -1,4 +1,4 @@
-//! A cluster as callers see it.
+//! A cluster as clients see it.
 
 use super::cluster::{Cluster, Origin, Standing};
 use lockstep_api::{
@@ -8,7 +8,7 @@ use lockstep_api::{
 use lockstep_episode::member_address;
 
 impl Cluster {
-    /// Its status, from all its parts' at one reading.
+    /// Its status, from all its shards' at one reading.
     pub fn describe_at(&self, id: ClusterId, parts: &[PartStatus]) -> api::Cluster {
         let members: Vec<_> = parts.iter().flat_map(|part| part.members.iter().copied()).collect();
         let PartStatus { paused, clock_ns, warps, .. } = parts[0];

@@ -1,4 +1,5 @@
-//! What the catalog of stored trunks holds, as placing counts it: less the branches of launches that have yet to claim theirs.
+//! What the catalog of stored base runs holds, as placing counts it: less the branches of launches that have yet to
+//! claim theirs.
 
 use lockstep_api::{
     ClusterId,
@@ -29,7 +30,7 @@ struct Stocked {
 }
 
 impl Stock {
-    /// Takes in these trunks as they now are.
+    /// Takes in these base runs as they now are.
     pub fn hear<'a>(&mut self, trunks: impl IntoIterator<Item = &'a StoredTrunk>, now: Instant) {
         for &StoredTrunk { label, snapshot, left, .. } in trunks.into_iter().filter(|trunk| trunk.label.past.is_none())
         {
@@ -62,7 +63,7 @@ impl Stock {
         left
     }
 
-    /// The boots whose trunks of this key any host can have, each with what it has left and whether that is so yet.
+    /// The boots whose base runs of this key any host can have, each with what it has left and whether that is so yet.
     pub fn boots(&self, key: &[u8; 32], now: Instant) -> HashMap<ClusterId, (u32, bool)> {
         let serves = |trunk: &Stocked| match trunk.snapshot {
             Snapshot::Whole { .. } => Some(true),

@@ -47,10 +47,10 @@ pub struct Clusters {
     changed: BTreeSet<ClusterId>,
     by_host: Groups,
     by_batch: Groups,
-    /// Callers' clusters, by their teams.
+    /// Clients' clusters, by their teams.
     started: Groups,
     removed: Vec<Removed>,
-    /// The hosts that have reported on some of their parts.
+    /// The hosts that have reported on some of their shards.
     reports: Vec<(String, Vec<ClusterId>)>,
 }
 
@@ -105,7 +105,7 @@ impl Clusters {
         self.all.get_mut(id)
     }
 
-    /// Takes in a host's report of a part that still counts. That part is counted again anyway, so it changes the
+    /// Takes in a host's report of a shard that still counts. That shard is counted again anyway, so it changes the
     /// cluster only for its other hosts.
     pub fn note_load(&mut self, id: ClusterId, host: &str, load: PartLoad) -> Option<&Cluster> {
         let cluster = self.all.get_mut(&id)?;

@@ -1,4 +1,4 @@
-//! A trunk is the run that branches have in common. A replica of it goes from one branch's fork to the next.
+//! A base run is the run that branches have in common. A replica of it goes from one branch's fork to the next.
 //!
 //! The first replica is the *head*, which goes where no other has been. Others on other hosts follow its recording.
 
@@ -132,7 +132,7 @@ mod tests {
 
     const ROOT: Slot = Slot { job: 0, trunk: 0, branch: None };
 
-    /// A trunk whose branches fork late, at these times.
+    /// A base run whose branches fork late, at these times.
     fn queue(times_ns: &[u64]) -> Queue {
         let fault = |at_ns| Fault::new(at_ns, Action::Heal);
         let branch = |at_ns: &u64| Branch { name: String::new(), faults: vec![fault(*at_ns)], trunk: 0 };

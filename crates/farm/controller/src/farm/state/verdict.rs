@@ -18,7 +18,7 @@ pub struct VerdictRecord {
     pub cluster: ClusterId,
     /// Of the leader that stored the cluster's ending.
     pub term: u64,
-    /// A branch whose trunk ended before the fork has the trunk's report, under this name.
+    /// A branch whose base run ended before the fork has the base run's report, under this name.
     pub name: Option<String>,
     /// The attempts that such a branch had lost itself.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -57,7 +57,7 @@ impl<'de> Deserialize<'de> for VerdictRecord {
 const MOST_FAILURE_BYTES: usize = 16 << 10;
 
 impl VerdictRecord {
-    /// The name of the sweep that drew its faults. A run that is no branch stands for itself.
+    /// The name of the sweep that generated its faults. A run that is no branch stands for itself.
     pub fn sweep(&self) -> &str {
         let name = self.name.as_deref().unwrap_or_default();
         let is_branch = |nth: &str| self.slot.branch.is_some() || self.is_replay && nth.starts_with(char::is_numeric);
@@ -77,7 +77,7 @@ impl VerdictRecord {
         self
     }
 
-    /// What it goes by from batch to batch. A sweep draws its branches anew each time, so they count as one.
+    /// What it goes by from batch to batch. A sweep generates its branches anew each time, so they count as one.
     pub fn row(&self) -> String {
         let name = self.name.as_deref().unwrap_or("unnamed");
         let sweep = name.rsplit_once('-').filter(|(_, nth)| self.slot.branch.is_some() && nth.parse::<u32>().is_ok());

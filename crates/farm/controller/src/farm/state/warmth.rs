@@ -1,4 +1,4 @@
-//! Which hosts keep a trunk for a prefix, or soon will. It is only a hint: an agent that lacks the trunk boots.
+//! Which hosts keep a base run for a prefix, or soon will. It is only a hint: an agent that lacks the base run boots.
 
 use super::stock::Stock;
 use lockstep_api::{
@@ -23,14 +23,14 @@ pub struct Warmth {
     boots: HashMap<PrefixKey, Vec<Boot>>,
     /// For each of those, its points.
     goals: HashMap<ClusterId, Vec<PrefixKey>>,
-    /// The last boot of each of these left no trunk, so waiting for the next would only make them take turns.
+    /// The last boot of each of these left no base run, so waiting for the next would only make them take turns.
     unkept: HashSet<PrefixKey>,
     pub stock: Stock,
-    /// The launch on each host that is fetching a stored trunk.
+    /// The launch on each host that is fetching a stored base run.
     restoring: HashMap<String, ClusterId>,
 }
 
-/// How many branches the trunks of one point can serve, on hosts that can restore each other's snapshots.
+/// How many branches the base runs of one point can serve, on hosts that can restore each other's snapshots.
 #[derive(Debug, Default, PartialEq)]
 pub struct Supply {
     /// Of those that are stored, and those that will be.
@@ -44,9 +44,9 @@ pub struct Supply {
 struct Boot {
     cluster: ClusterId,
     host: String,
-    /// The branches that its trunk will have room for.
+    /// The branches that its base run will have room for.
     left: u32,
-    /// The boot whose trunk it was placed to start from.
+    /// The boot whose base run it was placed to start from.
     source: Option<ClusterId>,
 }
 
@@ -64,7 +64,7 @@ impl Warmth {
         };
     }
 
-    /// The last point of a prefix that has a trunk on a host, by its place, and that trunk's place.
+    /// The last point of a prefix that has a base run on a host, by its position, and that base run's position.
     fn latest(&self, host: &str, prefix: &Prefix) -> Option<(usize, usize)> {
         let trunks = self.kept.get(host)?;
         let serving =
@@ -76,19 +76,19 @@ impl Warmth {
         self.latest(host, prefix).is_some()
     }
 
-    /// Whether any host keeps a trunk at its last point.
+    /// Whether any host keeps a base run at its last point.
     pub fn has_booted(&self, prefix: &Prefix) -> bool {
         self.kept.keys().any(|host| self.latest(host, prefix).is_some_and(|(nth, _)| nth + 1 == prefix.points.len()))
     }
 
-    /// The boots that are worth waiting for, each with the place of a point that it will come to, the earliest first.
+    /// The boots that are worth waiting for, each with the position of a point that it will come to, the earliest first.
     fn awaited<'a>(&'a self, prefix: &Prefix) -> impl DoubleEndedIterator<Item = (usize, &'a Boot)> {
         let hopeful = prefix.points.iter().take_while(|point| !self.unkept.contains(&point.key)).count();
         let boots = |nth: usize| self.boots.get(&prefix.points[nth].key).into_iter().flatten().map(move |it| (nth, it));
         (0..hopeful).flat_map(boots).filter(|(_, boot)| boot.left >= prefix.branches)
     }
 
-    /// The hosts that will soon have a later trunk for a prefix than they have now.
+    /// The hosts that will soon have a later base run for a prefix than they have now.
     pub fn booting(&self, prefix: &Prefix) -> HashSet<&str> {
         let is_later = |(nth, boot): &(usize, &Boot)| self.latest(&boot.host, prefix).is_none_or(|(has, _)| has < *nth);
         self.awaited(prefix).filter(is_later).map(|(_, boot)| boot.host.as_str()).collect()
@@ -104,7 +104,7 @@ impl Warmth {
 
     /// That of one of a prefix's points among these hosts, which come with their cores. `stored_as` is its key in the catalog.
     ///
-    /// There is none if their trunks stay where they boot.
+    /// There is none if their base runs stay where they boot.
     pub fn supply(
         &self,
         (prefix, key): (&Prefix, PrefixKey),
@@ -133,7 +133,7 @@ impl Warmth {
         })
     }
 
-    /// Whether a host is fetching any stored trunk, or was sent for one of this point and is still on its way there.
+    /// Whether a host is fetching any stored base run, or was sent for one of this point and is still on its way there.
     pub fn is_restoring(&self, host: &str, key: PrefixKey) -> bool {
         let is_sent = |boot: &Boot| boot.host == host && boot.source.is_some();
         self.restoring.contains_key(host) || self.boots.get(&key).is_some_and(|boots| boots.iter().any(is_sent))
@@ -143,7 +143,7 @@ impl Warmth {
         !self.restoring.is_empty()
     }
 
-    /// It has its trunk, or is booting.
+    /// It has its base run, or is booting.
     pub fn note_launch(&mut self, cluster: ClusterId) {
         self.restoring.retain(|_, own| *own != cluster);
     }

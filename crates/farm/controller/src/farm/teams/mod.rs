@@ -34,7 +34,7 @@ impl Farm {
         live.map(|origin| origin.team()).or_else(ended)
     }
 
-    /// Gives the write that keeps the team of a caller's cluster once it has ended.
+    /// Gives the write that keeps the team of a client's cluster once it has ended.
     pub(super) fn keep_team(&mut self, id: ClusterId) -> Option<Write> {
         let team = self.team_of(id).filter(|team| !team.is_operator())?;
         Some(Write::put(ended_team_key(id), self.ended_teams.entry(id).or_insert(team)))

@@ -5,7 +5,7 @@ use lockstep_api::{ErrorKind, Result, Team, team::Share};
 use lockstep_placing::Quota;
 
 impl Farm {
-    /// That of a team's batches, as of the last plan. Its callers' clusters come off its cap even while they are
+    /// That of a team's batches, as of the last plan. Its clients' clusters come off its cap even while they are
     /// paused, since nothing refuses to resume one.
     pub fn quota(&self, team: &Team) -> Quota {
         let Share { weight, max_cores } = self.share(team);

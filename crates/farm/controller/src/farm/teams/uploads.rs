@@ -28,7 +28,7 @@ impl Leader {
         Ok(())
     }
 
-    /// For files that a caller names in a request. Its team gains none by that, even if this token may read them all.
+    /// For files that a client names in a request. Its team gains none by that, even if this token may read them all.
     pub(crate) async fn check_sees_files(&self, who: &Principal, digests: &[String]) -> Result<()> {
         for digest in digests {
             if !self.sees_file(who, digest).await? {

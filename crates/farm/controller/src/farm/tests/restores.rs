@@ -54,7 +54,7 @@ async fn hosts_and_clusters_are_as_the_latest_backup_has_them_in_whatever_order_
 
 const MOVED: Placement = Placement(1);
 
-/// A caller's cluster that has moved since a backup. It gives its id, and the farm restored with its store lost and whole.
+/// A client's cluster that has moved since a backup. It gives its id, and the farm restored with its store lost and whole.
 async fn moved_and_restored(from: &[&str], to: &[&str]) -> (ClusterId, [Bucket; 2]) {
     let ((store, _), id) = (farm().await, ClusterId::random());
     let names = |hosts: &[&str]| Vec::from_iter(hosts.iter().map(|host| host.to_string()));

@@ -27,7 +27,7 @@ use tokio_rustls::rustls::{
 /// How people reach the page. The API's own listener always serves it.
 #[derive(Default)]
 pub struct Page {
-    /// Where links lead, if not to the address that their caller knows the farm by.
+    /// Where links lead, if not to the address that their client knows the farm by.
     pub url: Option<String>,
     /// One that serves nothing else.
     pub listener: Option<(TcpListener, Option<Certificate>)>,

@@ -54,14 +54,14 @@ enum Asked {
 
 #[derive(Default)]
 pub(super) struct Exchanges {
-    /// The server's and the caller's.
+    /// The server's and the client's.
     directions: [Direction; 2],
     /// The requests whose replies have not begun.
     unanswered: VecDeque<Asked>,
-    /// Until then the caller may be waiting for a greeting.
+    /// Until then the client may be waiting for a greeting.
     has_begun: bool,
     is_unknown: bool,
-    /// The server has ended its output, and the caller has sent nothing since.
+    /// The server has ended its output, and the client has sent nothing since.
     has_ended: bool,
 }
 

@@ -1,4 +1,4 @@
-//! A caller's command, between three pipes. Its channel ends once it has exited and both outputs have ended,
+//! A client's command, between three pipes. Its channel ends once it has exited and both outputs have ended,
 //! or are left to silent daemons.
 
 use super::{CHANNELS, Channel, daemons, relay};
@@ -17,7 +17,7 @@ use lockstep_device::{
     layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES},
 };
 
-/// How long daemons must have been silent for an outside caller to leave them, and for another member.
+/// How long daemons must have been silent for an outside client to leave them, and for another member.
 const SILENCES_NS: [u64; 2] = [2 * SECOND_NS, 5 * SECOND_NS];
 
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Command {
     }
 }
 
-/// Whether it descends from a command whose caller still listens.
+/// Whether it descends from a command whose client still listens.
 pub fn is_callers(process: &Process) -> bool {
     CHANNELS.borrow().values().any(|channel| channel.command.pid.get() == Some(&process.launch))
 }
@@ -67,7 +67,7 @@ impl Channel {
         self.spawn(move |channel| _ = channel.receive_into(&input));
         let [stdout, stderr] = [Stream::Stdout, Stream::Stderr].map(|stream| {
             let [output, written] = pipe::pair(0);
-            // A daemon that logs after its caller has gone gets an error, and lives.
+            // A daemon that logs after its client has gone gets an error, and lives.
             pipe::never_signal(&written);
             self.command.open_outputs.update(|count| count + 1);
             self.command.outputs.borrow_mut().push(Rc::downgrade(&output));
@@ -114,7 +114,7 @@ impl Channel {
             if clock::now() < due_ns() {
                 continue;
             }
-            // Output that waits for a slow caller is no silence.
+            // Output that waits for a slow client is no silence.
             let outputs = self.outputs();
             let is_drained =
                 self.credit.get() >= MAX_CHUNK_BYTES && outputs.iter().all(|end| pipe::unread_bytes(end) == 0);

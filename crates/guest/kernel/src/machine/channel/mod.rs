@@ -1,4 +1,4 @@
-//! Byte streams for outside callers, and for other members. Tasks pump each to and from ordinary files: pipes, a socket or result files.
+//! Byte streams for outside clients, and for other members. Tasks pump each to and from ordinary files: pipes, a socket or result files.
 
 pub(super) mod daemons;
 mod exchanges;
@@ -85,7 +85,7 @@ pub(super) fn add_credit(id: u64, bytes: u32) {
     });
 }
 
-/// The caller has gone, or waits no longer.
+/// The client has gone, or waits no longer.
 pub(super) fn close(id: u64) {
     change(id, Events::HUP, |channel| {
         channel.command.kill_unless_exited();
@@ -152,7 +152,7 @@ impl Channel {
         }
     }
 
-    /// Writes the caller's input to a file, to its end.
+    /// Writes the client's input to a file, to its end.
     fn receive_into(&self, file: &OpenFile) -> Result<()> {
         loop {
             self.wait_for(Events::IN, || self.input_ended.get() || !self.input.borrow().is_empty())?;

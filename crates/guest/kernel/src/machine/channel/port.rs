@@ -1,4 +1,4 @@
-//! A caller's connection to one of the member's ports.
+//! A client's connection to one of the member's ports.
 
 use super::{Channel, exchanges::Exchanges, outbox};
 use crate::{
@@ -8,7 +8,7 @@ use crate::{
 };
 use lockstep_device::{FromGuest, Stream, layout::CHANNEL_WINDOW_BYTES};
 
-/// A caller that takes no longer than this between its requests is still at work.
+/// A client that takes no longer than this between its requests is still at work.
 const IDLE_AFTER_NS: u64 = 1_000_000_000;
 
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub(super) struct Traffic {
     last_ns: Cell<u64>,
     /// The agent has been told so, and may let the cluster warp.
     is_idle: Cell<bool>,
-    /// A connection's caller may go once its input has ended, and the agent then lets the cluster warp too.
+    /// A connection's client may go once its input has ended, and the agent then lets the cluster warp too.
     is_connection: Cell<bool>,
     exchanges: RefCell<Exchanges>,
 }
@@ -47,7 +47,7 @@ impl Channel {
         self.changes.retry(Events::HUP, NEVER, || sent.get().unwrap_or(Err(Errno::EAGAIN)))
     }
 
-    /// A connection is idle if nothing has moved of late, and the caller is known to have had all its answers.
+    /// A connection is idle if nothing has moved of late, and the client is known to have had all its answers.
     fn report_idleness(&self) -> Result<()> {
         let Traffic { last_ns, is_idle, exchanges, .. } = &self.traffic;
         last_ns.set(clock::now());

@@ -136,7 +136,7 @@ impl Inode {
         };
         match &directory.source {
             Source::Generated(generator) => self.generate(generator.as_ref(), name),
-            // Only a caller's path can have a NUL.
+            // Only a client's path can have a NUL.
             Source::Layer(_) if name.contains(&0) => Ok(None),
             Source::Layer(lower) if is_listed || !directory.complete.get() => {
                 let found = lower.join(name).load(&self.volume);

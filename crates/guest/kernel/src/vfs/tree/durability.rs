@@ -26,7 +26,7 @@ use lockstep_device::{DiskFault, DiskRequest};
 const WRITING_NS: u64 = 10 * SECOND_NS;
 /// At most this share of the memory is held for a power loss.
 const HELD_SHARE: u64 = 5;
-/// What chance draws from for each file.
+/// What the seed draws from for each file.
 const FATES: [Fate; 7] =
     [Fate::Dropped, Fate::Kept, Fate::Zeroed, Fate::Zeroed, Fate::Torn, Fate::Torn, Fate::Scattered];
 /// A change of a name is durable after this long.
@@ -479,14 +479,14 @@ pub fn power_on() {
     Quota::disk().is_filled.set(DISK.is_full.get());
 }
 
-/// Loses all that is not durable, none of it, or with `None` what chance chooses. No process is left by now.
+/// Loses all that is not durable, none of it, or with `None` what the seed chooses. No process is left by now.
 pub fn power_off(lose_unsynced: Option<bool>) {
     catch_up();
     DISK.is_on.set(false);
     DISK.losses.update(|count| count + 1);
     Quota::disk().is_filled.set(false);
     let lose_unsynced = lose_unsynced.or(DISK.is_stalled.get().then_some(true));
-    // With many files, chance for each would hardly ever give the two extremes.
+    // With many files, randomness for each would hardly ever give the two extremes.
     let loses_all = lose_unsynced.or_else(|| [Some(true), Some(false), None, None, None][entropy::below(5) as usize]);
     flushes::finish(match loses_all {
         Some(true) => 0,

@@ -15,7 +15,7 @@ use std::{
 };
 use tokio::sync::Mutex;
 
-/// What the trunks that grew from one boot have in common.
+/// What the base runs that grew from one boot have in common.
 pub struct Boot {
     /// The cluster that booted.
     pub id: ClusterId,

@@ -1,4 +1,4 @@
-//! Storing trunks on a part's way, where nobody else would stop it. No caller can tell that it has stood still.
+//! Storing base runs on a shard's way, where nobody else would stop it. No client can tell that it has stood still.
 
 use super::{
     Boot, LEASE_MS, launch::LEAST_COST, replayed::Past, stored::is_storable, storing::Unstored, worth::is_worth_storing,
@@ -16,7 +16,7 @@ use std::{
 };
 use tokio::sync::watch;
 
-/// The cluster time of a part's next one.
+/// The cluster time of a shard's next one.
 pub type NextCheckpoint = watch::Receiver<u64>;
 
 pub(super) struct Checkpoints {
@@ -25,7 +25,7 @@ pub(super) struct Checkpoints {
     pub boot: Option<Arc<Boot>>,
     /// One that would save less real time than this is left out.
     pub least_cost: Duration,
-    /// The real time that the trunk from which the part has started saves.
+    /// The real time that the base run from which the shard has started saves.
     pub saved: Duration,
 }
 
@@ -42,7 +42,7 @@ impl Checkpoints {
         Self { points, boot: None, least_cost: LEAST_COST, saved: Duration::ZERO }
     }
 
-    /// The part must not be running yet.
+    /// The shard must not be running yet.
     pub fn book(self, node: Arc<Node>, part: Part, spec: PartSpec, lineage: Arc<ForkLineage>) -> NextCheckpoint {
         let points = self.points.iter().filter(|_| is_storable(&spec));
         let stops = Vec::from_iter(points.map(|point| (*point, part.fork_stop_at(*point, LEASE_MS))));
@@ -84,7 +84,7 @@ impl Checkpoints {
 }
 
 impl Node {
-    /// Waits until those behind a paused part are safe from what its caller does next. A temporary farm may end at once.
+    /// Waits until those behind a paused shard are safe from what its client does next. A temporary farm may end at once.
     pub(in crate::node) async fn await_checkpoints(&self, id: ClusterId, part: &Part) {
         let Some(mut next) = self.state.lock().parts.get(&id).and_then(|held| held.ties.next_checkpoint.clone()) else {
             return;

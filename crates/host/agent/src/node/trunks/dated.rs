@@ -1,4 +1,5 @@
-//! A kept trunk's date is that of its boot, so what was made since comes from its future: a certificate is not yet valid there.
+//! A cached base run's date is that of its boot, so what was made since comes from its future: a certificate is not yet
+//! valid there.
 
 use crate::{PartSpec, files};
 use lockstep_episode::{Member, SharedPoint, may_hold_credential};
@@ -6,8 +7,9 @@ use std::os::unix::fs::MetadataExt;
 
 const SECOND_NS: u64 = 1_000_000_000;
 
-/// The earliest date at which a trunk may have booted, if all that the machines that start later are given is to be older than the trunk at a point.
-/// A trunk with the launch's own date always serves, which is so for every episode that sets `date`.
+/// The earliest date at which a base run may have booted, if all that the machines that start later are given is to be
+/// older than the base run at a point.
+/// A base run with the launch's own date always serves, which is so for every episode that sets `date`.
 pub async fn earliest_boot_ns(spec: &PartSpec, point: SharedPoint) -> u64 {
     let spec = spec.clone();
     tokio::task::spawn_blocking(move || by_late_members(&spec, point)).await.unwrap_or(u64::MAX)

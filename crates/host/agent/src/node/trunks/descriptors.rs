@@ -1,11 +1,11 @@
-//! An agent offers its descriptors as if it kept no trunks, so those may have only what no cluster needs.
+//! An agent offers its descriptors as if it kept no base runs, so those may have only what no cluster needs.
 
 use crate::node::{Node, State, parts::ForkLineage};
 use lockstep_api::link::descriptors_of_part;
 use std::sync::Arc;
 
 impl State {
-    /// Drops a trunk unless all fit in so many, along with the clusters. Idle ones go first.
+    /// Drops a base run unless all fit in so many, along with the clusters. Idle ones go first.
     pub(super) fn drop_trunk_beyond(&mut self, descriptors: u64) -> Option<super::Trunk> {
         let need = |lineage: &Arc<ForkLineage>| descriptors_of_part(lineage.members.len() as u64);
         let all =
@@ -20,7 +20,7 @@ impl State {
 }
 
 impl Node {
-    /// Returns once kept trunks have left enough for more parts, each of so many members.
+    /// Returns once cached base runs have left enough for more shards, each of so many members.
     pub(in crate::node) async fn free_descriptors(&self, parts: usize, members: usize) {
         let left = self.agent.descriptors.saturating_sub(parts as u64 * descriptors_of_part(members as u64));
         loop {

@@ -1,4 +1,4 @@
-//! Where a launch's part starts from, and which trunks it leaves on its way.
+//! Where a launch's shard starts from, and which base runs it leaves on its way.
 
 use super::{
     Boot, NextCheckpoint, Passed, Route,
@@ -15,10 +15,10 @@ use lockstep_api::{ClusterId, Result, link::Prefix};
 use lockstep_episode::SharedPoint;
 use std::{sync::Arc, time::Duration};
 
-/// Where no `fork_at` asks for a trunk, one is stored only if it saves this much real time.
+/// Where no `fork_at` asks for a base run, one is stored only if it saves this much real time.
 pub(super) const LEAST_COST: Duration = Duration::from_secs(2);
 
-/// A part that is about to run.
+/// A shard that is about to run.
 pub struct Launch {
     node: Arc<Node>,
     id: ClusterId,
@@ -34,13 +34,13 @@ pub struct Launch {
     ties: Ties,
 }
 
-/// What a running part has to do with trunks.
+/// What a running shard has to do with base runs.
 #[derive(Default)]
 pub struct Ties {
     pub boot: Option<Arc<Boot>>,
     pub passed: Option<Passed>,
     pub next_checkpoint: Option<NextCheckpoint>,
-    /// It shares a kept trunk's memory.
+    /// It shares a cached base run's memory.
     pub is_copy: bool,
 }
 
@@ -80,7 +80,7 @@ impl Launch {
         self.ties.is_copy = from_ns.is_some();
     }
 
-    /// A caller's cluster leaves nothing in memory, so removing it frees all that it took.
+    /// A client's cluster leaves nothing in memory, so removing it frees all that it took.
     async fn start_for_caller(&mut self, points: &[SharedPoint]) {
         let (mut restored, mut ahead) = (None, Vec::new());
         for &point in points.iter().rev() {
@@ -130,7 +130,7 @@ impl Launch {
         self.ties.next_checkpoint = self.checkpoints.take().map(book);
     }
 
-    /// A part that others wait for takes its `turn`, and gives that back at its last point.
+    /// A shard that others wait for takes its `turn`, and gives that back at its last point.
     pub fn go(mut self, turn: &mut Option<Turn>) -> Result<(Part, Ties)> {
         let host = self.node.host.clone();
         let part = match (self.points.take().zip(self.ties.boot.clone()), self.copy.take()) {

@@ -1,4 +1,4 @@
-//! Trunks that this host keeps paused, so that an episode with the same prefix need not boot.
+//! Base runs (*trunks* in the code) that this host caches, paused, so that an episode with the same prefix need not boot.
 //!
 //! They are only a cache, as are those in the [store]. A launch that finds none, or cannot copy the one that it finds, boots as usual.
 
@@ -46,7 +46,7 @@ use std::{
 use stored::{Restored, is_storable};
 use storing::Unstored;
 
-/// A trunk that is only for its batch goes once no cluster here has shared it for this long. Its takers went elsewhere.
+/// A base run that is only for its batch goes once no cluster here has shared it for this long. Its takers went elsewhere.
 const MAX_UNTAKEN: Duration = Duration::from_secs(15);
 /// Each keeps a thread. Their memory, processes and descriptors are counted too.
 const MAX_TRUNKS: usize = 256;
@@ -146,7 +146,7 @@ impl State {
     }
 }
 
-/// Does something while a part stands still, with the lease of that stop.
+/// Does something while a shard stands still, with the lease of that stop.
 async fn fork_stop<T, F: Future<Output = Result<T, Error>>>(
     part: &Part,
     act: impl FnOnce(u64) -> F,
@@ -158,7 +158,7 @@ async fn fork_stop<T, F: Future<Output = Result<T, Error>>>(
     part.command(Command::Release { lease }).await.and(done)
 }
 
-/// A paused copy of a part on one host, which goes on as `spec` says.
+/// A paused copy of a shard on one host, which goes on as `spec` says.
 async fn continuation(part: &Part, spec: &PartSpec) -> Result<Part, Error> {
     let make = async {
         let (cluster, folder) = (spec.cluster.clone(), spec.folder.clone());
@@ -174,7 +174,8 @@ async fn continuation(part: &Part, spec: &PartSpec) -> Result<Part, Error> {
 }
 
 impl Node {
-    /// The part that a launch asks for, paused at the last of its points that has a trunk, with that time, its cost and its boot.
+    /// The shard that a launch asks for, paused at the last of its points that has a base run, with that time, its cost
+    /// and its boot.
     async fn copy_trunk(
         &self,
         prefix: &Prefix,
@@ -239,7 +240,7 @@ impl Node {
         }
     }
 
-    /// A cluster has failed by itself, and the trunk that it grew from may be why.
+    /// A cluster has failed by itself, and the base run that it grew from may be why.
     pub(super) async fn distrust(&self, id: ClusterId, prefix: Option<&Prefix>, was_aborted: bool) {
         let boot = {
             let State { trunks, parts, .. } = &mut *self.state.lock();
@@ -261,7 +262,7 @@ impl Node {
         copy
     }
 
-    /// Keeps a copy of a part that stands still at a point, and stores it if that is a `fork_at`. The error says why not.
+    /// Keeps a copy of a shard that stands still at a point, and stores it if that is a `fork_at`. The error says why not.
     async fn keep_trunk(
         self: &Arc<Self>,
         id: ClusterId,
@@ -297,13 +298,13 @@ impl Node {
         Ok(())
     }
 
-    /// The same for a part of its own, which is no cluster's.
+    /// The same for a shard of its own, which is no cluster's.
     fn spec_of_trunk(&self, spec: &PartSpec) -> PartSpec {
         let id = ClusterId::random();
         PartSpec { cluster: id.to_string(), folder: self.stays.first_folder(id), ..spec.clone() }
     }
 
-    /// A paused copy of a part, with that one's memory.
+    /// A paused copy of a shard, with that one's memory.
     async fn copy_to_keep(
         &self,
         part: &Part,
@@ -316,12 +317,12 @@ impl Node {
         Ok((Arc::new(paused), memory_bytes))
     }
 
-    /// A part's memory, if it is within the caps on kept trunks.
+    /// A shard's memory, if it is within the caps on cached base runs.
     fn size_to_keep(&self, part: &Part) -> Option<u64> {
         Some(part.gauges().memory_bytes.load(Relaxed)).filter(|memory_bytes| *memory_bytes <= self.trunk_bytes)
     }
 
-    /// A search leaves many trunks that nothing else can use, so those make room for each other first.
+    /// A search leaves many base runs that nothing else can use, so those make room for each other first.
     fn keep(&self, new: Trunk) {
         let (most_processes, mut state) = (processes_for_trunks(), self.state.lock());
         let trunks = &mut state.trunks;
@@ -340,7 +341,7 @@ impl Node {
         !self.state.lock().trunks.is_empty()
     }
 
-    /// Gives a trunk's memory to the clusters, and returns whether there was one to give.
+    /// Gives a base run's memory to the clusters, and returns whether there was one to give.
     pub(super) async fn make_room(&self) -> bool {
         let Some(part) = self.state.lock().drop_idle_trunk() else { return false };
         tracing::info!("a cached base run is evicted to make room");

@@ -37,7 +37,7 @@ pub(super) fn past_of(as_it_ran: &Episode, at_ns: u64) -> Option<[u8; 32]> {
     Some(episode.boot_key(Past::of(as_it_ran, at_ns))?.0)
 }
 
-/// Waits until a part has run for this long, apart from its pauses. It gives false if the part has ended.
+/// Waits until a shard has run for this long, apart from its pauses. It gives false if the shard has ended.
 async fn has_run_for(states: &mut watch::Receiver<State>, mut left: Duration) -> bool {
     while states.wait_for(|state| *state == State::Running).await.is_ok() {
         let since = Instant::now();
@@ -51,7 +51,7 @@ async fn has_run_for(states: &mut watch::Receiver<State>, mut left: Duration) ->
 }
 
 impl Node {
-    /// It lasts as long as the part. A temporary farm takes none, since no later attempt or paused replay could use them.
+    /// It lasts as long as the shard. A temporary farm takes none, since no later attempt or paused replay could use them.
     pub(in crate::node) async fn keep_taking_checkpoints(
         self: Arc<Self>,
         id: ClusterId,
@@ -62,7 +62,7 @@ impl Node {
             return;
         }
         while has_run_for(&mut states, gap).await {
-            // Each takes as much memory again as its part, and a batch's runs all come due together.
+            // Each takes as much memory again as its shard, and a batch's runs all come due together.
             let _turn = self.trunk_saves.checkpoints.lock().await;
             if let Some((part, team)) = self.part_for_checkpoint(id).filter(|(part, _)| is_worth_storing(part, gap))
                 && let Err(error) = self.take_checkpoint(id, &team, &part).await
@@ -81,7 +81,7 @@ impl Node {
         held.part.clone().zip(takes_them.then(|| lineage.team.clone()))
     }
 
-    /// The part stands still only while its guests fork, and never for the store.
+    /// The shard stands still only while its guests fork, and never for the store.
     async fn take_checkpoint(&self, run: ClusterId, team: &Team, part: &Part) -> Result<()> {
         let (id, memory_bytes) = (ClusterId::random(), part.gauges().memory_bytes.load(Relaxed));
         self.store.check_room(memory_bytes)?;

@@ -1,6 +1,6 @@
-//! Leads a part past the points at which later episodes start, and leaves a trunk at each.
+//! Leads a shard past the points at which later episodes start, and leaves a base run at each.
 //!
-//! The agent does this by itself, so a part never stays paused for a controller that has gone.
+//! The agent does this by itself, so a shard never stays paused for a controller that has gone.
 
 use super::{Boot, LEASE_MS};
 use crate::{
@@ -16,22 +16,22 @@ use std::{
 };
 use tokio::sync::watch;
 
-/// For each point that a part has behind it, whether a trunk is there. It closes once the part goes its own way.
+/// For each point that a shard has behind it, whether a base run is there. It closes once the shard goes its own way.
 pub type Passed = watch::Receiver<Vec<(PrefixKey, Result<()>)>>;
 
-/// What a part has still to do for others.
+/// What a shard has still to do for others.
 pub struct Route {
     pub cluster: ClusterId,
     pub spec: PartSpec,
     pub boot: Arc<Boot>,
     pub points: Vec<SharedPoint>,
-    /// Where it starts, if it is a copy of a trunk.
+    /// Where it starts, if it is a copy of a base run.
     pub from_ns: Option<u64>,
-    /// The real time that this trunk has saved it.
+    /// The real time that this base run has saved it.
     pub saved: Duration,
     /// Others wait for it, so it joins the run queue only at the end.
     pub turn: Option<Turn>,
-    /// A part does not pause at a stage, and only stands still there. These are those stops, in order.
+    /// A shard does not pause at a stage, and only stands still there. These are those stops, in order.
     pub stages: Vec<(SharedPoint, BoxFuture<'static, Result<Answer, Error>>)>,
 }
 
@@ -44,13 +44,13 @@ impl Route {
         self.ahead().filter(|point| point.steps.is_none())
     }
 
-    /// The part must not be running yet.
+    /// The shard must not be running yet.
     pub fn book_stages(&mut self, part: &Part) {
         let stages = self.ahead().filter(|point| point.steps.is_some());
         self.stages = stages.map(|point| (point, part.fork_stop_at(point, LEASE_MS).boxed())).collect();
     }
 
-    /// What a part that boots is started with.
+    /// What a shard that boots is started with.
     pub fn first_spec(&self) -> PartSpec {
         PartSpec { until_ns: self.pauses().next().map(|point| point.at_ns).or(self.spec.until_ns), ..self.spec.clone() }
     }
@@ -86,7 +86,7 @@ impl Route {
             head_for(spec.until_ns).await;
             for (point, stop) in stages {
                 let (_favoured, mut states) = (node.host.favour(&part), part.state());
-                // Another member may complete set-up sooner, and a trunk then waits there for its branches.
+                // Another member may complete set-up sooner, and a base run then waits there for its branches.
                 let has_stopped = async { drop(states.wait_for(|state| *state != State::Running).await) };
                 let stopped = tokio::select! { biased; stopped = stop => stopped.ok(), () = has_stopped => None };
                 let Some(Answer::Lease { lease, clock_ns }) = stopped else { break };
@@ -104,14 +104,14 @@ impl Node {
         self.state.lock().parts.get(&id)?.ties.passed.clone()
     }
 
-    /// The error says why a part has left no trunk at a point.
+    /// The error says why a shard has left no base run at a point.
     pub(in crate::node) async fn await_trunk(&self, id: ClusterId, key: PrefixKey) -> Result<()> {
         let find = |all: &Vec<(_, Result<()>)>| all.iter().find(|(own, _)| *own == key).map(|(_, kept)| kept.clone());
         let mut passed = self.passed(id).ok_or_else(ended)?;
         passed.wait_for(|all| find(all).is_some()).await.ok().and_then(|all| find(&all)).ok_or_else(ended)?
     }
 
-    /// After this, a part pauses only where it was asked to.
+    /// After this, a shard pauses only where it was asked to.
     pub(in crate::node) async fn await_own_way(&self, id: ClusterId) {
         if let Some(mut passed) = self.passed(id) {
             let _ = passed.wait_for(|_| false).await;

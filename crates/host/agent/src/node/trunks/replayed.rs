@@ -1,6 +1,6 @@
-//! Trunks along recordings, for the runs of a search, which each follow an earlier run for a while.
+//! Base runs along recordings, for the runs of a search, which each follow an earlier run for a while.
 //!
-//! Such a run starts as a copy of the latest trunk that has had its past, and follows its recording from there. Only a
+//! Such a run starts as a copy of the latest base run that has had its past, and follows its recording from there. Only a
 //! run that was itself following is kept so: one that measures may be in the middle of a burst whose end is not yet known.
 
 use super::{
@@ -21,13 +21,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Nothing tells an agent that a search has ended, so its trunks go once they have been left alone for this long.
+/// Nothing tells an agent that a search has ended, so its base runs go once they have been left alone for this long.
 const MAX_IDLE: Duration = Duration::from_secs(300);
-/// No trunk is made so soon after another.
+/// No base run is made so soon after another.
 const LEAST_GAP_NS: u64 = 500_000_000;
 const WATCH_GAP: Duration = Duration::from_millis(200);
 
-/// An episode up to a cluster time. What its members measured is for the part to compare.
+/// An episode up to a cluster time. What its members measured is for the shard to compare.
 #[derive(PartialEq, serde::Serialize)]
 pub struct Past {
     at_ns: u64,
@@ -53,7 +53,7 @@ pub(super) fn leaves_ns(spec: &PartSpec) -> Option<u64> {
 }
 
 impl Node {
-    /// The part that a launch asks for, already running and well on its way, unless it is to start from the boot.
+    /// The shard that a launch asks for, already running and well on its way, unless it is to start from the boot.
     pub(super) async fn copy_along_recording(
         self: &Arc<Self>,
         id: ClusterId,
@@ -108,7 +108,8 @@ impl Node {
         Some(self.state.lock().trunks.iter().find(is_it)?.paused.clone())
     }
 
-    /// The trunk at `fork_at` of the boot that a launch follows, with that time. `own_key` is that of the launch's recordings.
+    /// The base run at `fork_at` of the boot that a launch follows, with that time. `own_key` is that of the launch's
+    /// recordings.
     async fn borrowed_trunk(
         &self,
         own_key: PrefixKey,
@@ -158,7 +159,7 @@ impl Node {
         Some(copy)
     }
 
-    /// Runs a cluster's episode up to a time in a part of its own, for as long as that cluster waits for its launch.
+    /// Runs a cluster's episode up to a time in a shard of its own, for as long as that cluster waits for its launch.
     async fn replay_until(
         &self,
         cluster: ClusterId,

@@ -1,4 +1,4 @@
-//! Where temporary farms store their trunks: a folder with a catalog, and a snapshot for each trunk in that.
+//! Where temporary farms store their base runs: a folder with a catalog, and a snapshot for each base run in that.
 //!
 //! Commands share it, under a lock on the folder. Nothing is flushed, since a snapshot is checked before it runs.
 

@@ -1,4 +1,4 @@
-//! Where an agent's trunks outlive it: in its farm's object store, or on a temporary farm's shelf.
+//! Where an agent's base runs outlive it: in its farm's object store, or in a temporary farm's local cache.
 
 use super::shelf::TrunkShelf;
 use crate::{node::swarm::Swarm, snapshot::Key};

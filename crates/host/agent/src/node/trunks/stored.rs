@@ -1,4 +1,4 @@
-//! Starting a part from a trunk in the store. Whatever goes wrong, the launch can still boot.
+//! Starting a shard from a base run in the store. Whatever goes wrong, the launch can still boot.
 
 use super::{Boot, LEASE_MS, periodic, replayed::Past};
 use crate::{
@@ -24,7 +24,7 @@ use std::{
 };
 
 const WATCH_GAP: Duration = Duration::from_millis(50);
-/// However cheap a trunk is, its snapshot gets this long to be written, and again to be fetched.
+/// However cheap a base run is, its snapshot gets this long to be written, and again to be fetched.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// One more is tried after one that cannot be used.
 const MAX_TRIES: usize = 2;
@@ -43,7 +43,7 @@ pub(super) fn is_storable(spec: &PartSpec) -> bool {
     sources.all(|source| matches!(source, Source::Stored(_)))
 }
 
-/// A paused part, and the trunk that it came from.
+/// A paused shard, and the base run that it came from.
 pub(super) struct Restored {
     pub part: Part,
     pub label: Label,
@@ -51,7 +51,8 @@ pub(super) struct Restored {
 }
 
 impl Node {
-    /// From a trunk at a `fork_at` that has room for these branches, and did not boot before this date. It is before the limit, and no later than where a caller's cluster is to pause.
+    /// From a base run at a `fork_at` that has room for these branches, and did not boot before this date. It is before
+    /// the limit, and no later than where a client's cluster is to pause.
     pub(super) async fn restore_prefix(
         &self,
         key: PrefixKey,
@@ -65,7 +66,7 @@ impl Node {
         self.restore_latest(&[key], (branches, preferred), spec, RestoreAs::Continuation, serves).await
     }
 
-    /// From the trunk of the boot whose recording the launch follows.
+    /// From the base run of the boot whose recording the launch follows.
     pub(super) async fn restore_head(&self, key: PrefixKey, boot: ClusterId, spec: &PartSpec) -> Option<Restored> {
         self.restore_latest(&[key], (0, None), spec, RestoreAs::Continuation, |label| label.boot == boot).await
     }
@@ -76,7 +77,7 @@ impl Node {
         self.restore_latest(&keys, (0, None), spec, RestoreAs::Attempt, |_| true).await
     }
 
-    /// From a trunk along the launch's recording, or a checkpoint of the recorded run, between these times.
+    /// From a base run along the launch's recording, or a checkpoint of the recorded run, between these times.
     pub(super) async fn restore_along(
         &self,
         key: PrefixKey,

@@ -1,4 +1,4 @@
-//! Saving trunks to the store, one at a time, while their clusters run on.
+//! Saving base runs to the store, one at a time, while their clusters run on.
 
 use super::{Boot, LEASE_MS, Paused, fork_stop, replayed::Past, stored::key_here};
 use crate::node::Node;
@@ -40,7 +40,7 @@ impl Saves {
     }
 }
 
-/// A trunk that is to be stored.
+/// A base run that is to be stored.
 pub(super) struct Unstored {
     pub key: PrefixKey,
     pub at_ns: u64,

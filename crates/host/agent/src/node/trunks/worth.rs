@@ -1,4 +1,5 @@
-//! Whether a trunk saves more time than it costs. Where little could be lost the answer is yes, so that it does not depend on the host's load.
+//! Whether a base run saves more time than it costs. Where little could be lost the answer is yes, so that it does not
+//! depend on the host's load.
 //!
 //! `journal/bugs/cheap-trunk-restores-slower-than-it-boots.md` has the measurements.
 
@@ -14,30 +15,31 @@ const SMALL_LOSS: Duration = Duration::from_millis(1500);
 const SNAPSHOT_NS_PER_PROCESS: u64 = 10_000_000;
 const SNAPSHOT_NS_PER_BYTE: u64 = 5;
 const FEW_PROCESSES: u32 = 150;
-/// One makes the trunk and one takes it, and ending it costs as much again.
+/// One makes the base run and one takes it, and ending it costs as much again.
 const FORKS_PER_SHARE: u32 = 3;
 const FORK_PER_PROCESS: Duration = Duration::from_micros(1700);
 const FEW_FORKS: u32 = 100;
-/// Trunks that are left this far apart are taken to be for different batches.
+/// Base runs that are left this far apart are taken to be for different batches.
 const BATCH_GAP: Duration = Duration::from_secs(1);
 
 fn processes(part: &Part) -> u32 {
     part.gauges().processes.load(Relaxed).max(1) as u32
 }
 
-/// `cost` is the real time in which the trunk was reached. Ask before its first copy, after which its files no longer count as its own.
+/// `cost` is the real time in which the base run was reached. Ask before its first copy, after which its files no
+/// longer count as its own.
 pub(super) fn is_worth_storing(part: &Part, cost: Duration) -> bool {
     let memory_bytes = part.gauges().memory_bytes.load(Relaxed);
     let snapshot_ns = u64::from(processes(part)) * SNAPSHOT_NS_PER_PROCESS + memory_bytes * SNAPSHOT_NS_PER_BYTE;
     Duration::from_nanos(snapshot_ns) <= cost.max(SMALL_LOSS)
 }
 
-/// For a trunk at a `fork_at`.
+/// For a base run at a `fork_at`.
 pub(super) fn is_worth_keeping(part: &Part, cost: Duration) -> bool {
     processes(part) <= FEW_PROCESSES || FORK_PER_PROCESS * FORKS_PER_SHARE * processes(part) <= cost
 }
 
-/// The time that goes into trunks that no `fork_at` has asked for.
+/// The time that goes into base runs that no `fork_at` has asked for.
 #[derive(Default)]
 pub struct SharingCosts(Mutex<Option<Forks>>);
 

@@ -1,4 +1,4 @@
-//! The channels that are open into this part's members.
+//! The channels that are open into this shard's members.
 
 use super::hearing::stream_of;
 use crate::{
@@ -22,16 +22,16 @@ pub struct Channels {
     connections: BTreeSet<u64>,
     /// The channels that a paused cluster was asked to run for. Each holds until the cluster has heard of its end.
     pub visitors: BTreeSet<u64>,
-    /// Those that have ended and have yet to tell the cluster, and whether other parts must check their files for each.
+    /// Those that have ended and have yet to tell the cluster, and whether other shards must check their files for each.
     pub leavers: Vec<(u64, bool)>,
-    /// Those whose callers wait for the cluster to have heard.
+    /// Those whose clients wait for the cluster to have heard.
     farewells: BTreeMap<u64, Farewell>,
     last_id: u64,
-    /// The agent itself is their caller, so nobody could see a warp.
+    /// The agent itself is their client, so nobody could see a warp.
     pub are_unwatched: bool,
 }
 
-/// How a channel ended. If this is dropped, its caller hears only that the cluster has.
+/// How a channel ended. If this is dropped, its client hears only that the cluster has.
 pub struct Farewell(Channel, Result<i32, String>);
 
 impl Farewell {
@@ -68,7 +68,7 @@ impl Channels {
         }
     }
 
-    /// A source's callers stay with it, so the guests of its copy hear that they have gone.
+    /// A source's clients stay with it, so the guests of its copy hear that they have gone.
     pub(super) fn hang_up_on(&mut self, sources: OpenChannels, world: &mut World) {
         self.last_id = sources.last_id;
         for (channel, slot) in sources.slots {
@@ -88,7 +88,7 @@ impl Channels {
         self.connections.contains(&id)
     }
 
-    /// An idle connection does not hold back a cluster that a caller has sent on to some time.
+    /// An idle connection does not hold back a cluster that a client has sent on to some time.
     pub fn want_hold(&self, world: &World) -> bool {
         if self.are_unwatched {
             return false;
@@ -196,7 +196,7 @@ impl Channels {
         }
     }
 
-    /// A visitor's caller hears last, so that it finds the cluster paused again. So does one whose exit code needs
+    /// A visitor's client hears last, so that it finds the cluster paused again. So does one whose exit code needs
     /// a check, or that may have let the cluster warp.
     fn close(&mut self, id: u64, result: Result<i32, String>, is_spread: bool) {
         let is_command = self.commands.remove(&id);

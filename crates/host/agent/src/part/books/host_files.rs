@@ -1,4 +1,4 @@
-//! What a part's guests have seen of their host's own folders. A replay must see the same, and so must a trunk's
+//! What a shard's guests have seen of their host's own folders. A replay must see the same, and so must a base run's
 //! continuation.
 
 use crate::{
@@ -100,7 +100,7 @@ impl HostFiles {
         SeenFiles { seen: seen.clone(), stand_ins: stand_ins.clone(), began: *began }
     }
 
-    /// What was edited while a trunk was kept, and that it has not seen, is no change to its continuation.
+    /// What was edited while a base run was kept, and that it has not seen, is no change to its continuation.
     pub fn begin_continuation(&mut self) {
         self.began = SystemTime::now();
     }

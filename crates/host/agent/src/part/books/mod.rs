@@ -1,4 +1,4 @@
-//! All that a part knows of its cluster, and that a guest's words can change. It never waits for a guest.
+//! All that a shard knows of its cluster, and that a guest's words can change. It never waits for a guest.
 
 mod channels;
 mod hearing;
@@ -30,7 +30,7 @@ use std::{fs::File, io, path::PathBuf, sync::Arc};
 pub use stops::When;
 use stops::{GuestsStop, Stops};
 
-/// Output waits in memory until there is this much, or a caller asks.
+/// Output waits in memory until there is this much, or a client asks.
 const WRITE_AFTER_BYTES: usize = 1 << 20;
 
 pub struct Books {
@@ -96,7 +96,7 @@ impl Books {
         crate::hooks::crash_point(self.world.plan.part, self.barrier.position().seq, step);
     }
 
-    /// What the barrier needs to know of this part's members.
+    /// What the barrier needs to know of this shard's members.
     pub fn local(&mut self, held: bool) -> Local {
         let mut local = Local {
             flight_until_ns: self.world.flight_until_ns(),
@@ -133,12 +133,12 @@ impl Books {
         Ok(event)
     }
 
-    /// Asks for a stop as soon as all parts can make one.
+    /// Asks for a stop as soon as all shards can make one.
     pub fn ask(&mut self, reason: StopReason, waiter: Option<Waiter>) {
         self.stops.ask(&mut self.barrier, When::AT_ONCE, reason, waiter);
     }
 
-    /// Answers a waiter once the other parts have checked their members' files, since what it is told may rest on those.
+    /// Answers a waiter once the other shards have checked their members' files, since what it is told may rest on those.
     pub fn ask_after_check(&mut self, waiter: Waiter) {
         if self.world.plan.is_spread() {
             self.ask(StopReason::CheckFiles, Some(Waiter::Checker(Box::new(waiter))));
@@ -152,19 +152,19 @@ impl Books {
         if self.recorder.ends_at_once() { self.stops.book_tick(&mut self.barrier, 0) } else { self.ask_next_tick() }
     }
 
-    /// Part 0 keeps a stop booked for the next thing on the schedule. It books it while time stands still, so it is exact.
+    /// Shard 0 keeps a stop booked for the next thing on the schedule. It books it while time stands still, so it is exact.
     pub fn ask_next_tick(&mut self) {
         let tick_ns = self.world.next_tick_ns().min(self.recorder.next_tick_ns(self.now_ns()));
         self.stops.book_tick(&mut self.barrier, tick_ns);
     }
 
-    /// Makes the part's files current. The warp log goes first, so that no file ever shows a time that a crash could undo.
+    /// Makes the shard's files current. The warp log goes first, so that no file ever shows a time that a crash could undo.
     pub fn write_out(&mut self) -> io::Result<()> {
         self.log.flush()?;
         self.output.write_out()
     }
 
-    /// The same for a caller, whose look must not end the part. The inner error says that the output has no room yet.
+    /// The same for a client, whose look must not end the shard. The inner error says that the output has no room yet.
     pub fn write_out_if_room(&mut self) -> io::Result<io::Result<()>> {
         self.log.flush()?;
         let has_room = match self.large_copy_bytes() {
@@ -204,7 +204,7 @@ impl Books {
     }
 }
 
-/// Sets a full disk apart from the errors that end a part.
+/// Sets a full disk apart from the errors that end a shard.
 pub fn lack_of_room(written: io::Result<()>) -> io::Result<io::Result<()>> {
     match written {
         Err(error) if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Err(error),

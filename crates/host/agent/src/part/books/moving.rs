@@ -1,4 +1,4 @@
-//! The books of a part whose cluster has changed hosts.
+//! The books of a shard whose cluster has changed hosts.
 
 use super::{Books, Report, start_barrier};
 use crate::PeerHost;

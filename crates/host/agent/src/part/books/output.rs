@@ -1,4 +1,4 @@
-//! What members leave in the part's folder as they run: their output, their packets and their core files.
+//! What members leave in the shard's folder as they run: their output, their packets and their core files.
 
 use crate::{
     Error,
@@ -17,7 +17,7 @@ pub struct Output {
     pub folder: PathBuf,
     /// By slot.
     pub members: Vec<MemberOutput>,
-    /// The files that a caller is copying out.
+    /// The files that a client is copying out.
     pub archive: Option<Archive>,
     pub(super) unwritten_bytes: usize,
     pcap: Option<Pcap>,
@@ -55,7 +55,7 @@ impl Written {
             && self.pcap.as_ref().map(name) == new.pcap.as_ref().map(name)
     }
 
-    /// Its files as they would be if the part ended now.
+    /// Its files as they would be if the shard ended now.
     pub fn finished(&self) -> io::Result<Vec<Spool>> {
         let mut spools = Vec::from_iter(self.pcap.as_ref().map(|pcap| pcap.spool.fork()).transpose()?);
         for console in &self.consoles {
@@ -77,7 +77,7 @@ impl Output {
         Ok(Self { folder, members, archive: None, unwritten_bytes: 0, pcap })
     }
 
-    /// Core files stay with the part that wrote them.
+    /// Core files stay with the shard that wrote them.
     pub(super) fn written(&self) -> io::Result<Written> {
         let Self { folder: _, members, archive: _, unwritten_bytes: _, pcap } = self;
         let consoles =
@@ -122,7 +122,7 @@ impl Output {
         consoles.chain(self.pcap.as_mut().map(|pcap| &mut pcap.spool))
     }
 
-    /// Gives the files of a part that is being restored their contents.
+    /// Gives the files of a shard that is being restored their contents.
     pub fn fill_from(&mut self, snapshot: &Snapshot) -> Result<(), Error> {
         snapshot.check_room_for_output(&self.folder)?;
         self.spools().try_for_each(|spool| snapshot.read_output(&spool.name(), |bytes| spool.refill(bytes)))

@@ -1,4 +1,4 @@
-//! A part's state as one value, with nothing of its host in it.
+//! A shard's state as one value, with nothing of its host in it.
 
 use super::{
     Books, channels::OpenChannels, host_files::HostFiles, output::Written, recorder::Recorded, stops::GuestsStop,
@@ -11,7 +11,7 @@ use lockstep_world::World;
 use serde::{Deserialize, Serialize};
 use std::io;
 
-/// What a part starts from, beside its guests. A boot, a plain fork and a snapshot all make their books from one,
+/// What a shard starts from, beside its guests. A boot, a plain fork and a snapshot all make their books from one,
 /// so what is not here reaches no copy at all.
 #[derive(Serialize, Deserialize)]
 pub struct Past {
@@ -22,7 +22,7 @@ pub struct Past {
     pub(super) written: Written,
     pub(super) channels: OpenChannels,
     pub(super) stops: Vec<GuestsStop>,
-    /// Only a trunk has them: where each warp since the boot began and ended.
+    /// Only a base run has them: where each warp since the boot began and ended.
     pub(super) warps: Vec<[u64; 2]>,
     /// In a continuation's, the slots of the members that it has replaced.
     #[serde(skip)]
@@ -30,7 +30,7 @@ pub struct Past {
 }
 
 impl Past {
-    /// That of a part that has yet to boot.
+    /// That of a shard that has yet to boot.
     pub fn new(cluster: &str, world: World, submitted: Vec<Member>) -> Self {
         let boot = Some(cluster.to_owned());
         Self {
@@ -69,7 +69,7 @@ impl Past {
         self
     }
 
-    /// That of a paused part which goes on as the saved one would have.
+    /// That of a paused shard which goes on as the saved one would have.
     pub fn into_attempt(mut self) -> Self {
         *self.record.counted_elsewhere = WarpCounts::of(&self.record);
         self.record.resumed = Some(Resumed { at_ns: self.position.now_ns, wall_ns: self.record.wall_ns });
@@ -82,7 +82,8 @@ impl Past {
         Self { written: Written::new(&world), world, ..self }
     }
 
-    /// That of the same part on another host. It stands at its fork stop, and its guests still have any recording that they follow.
+    /// That of the same shard on another host. It stands at its fork stop, and its guests still have any recording that
+    /// they follow.
     pub fn into_same(mut self) -> Self {
         self.recorded.was_following = false;
         self
@@ -158,7 +159,7 @@ impl Books {
         Ok(log.warps.iter().filter(|_| log.start.seq == 0).map(|warp| [warp.from_ns, warp.to_ns]).collect())
     }
 
-    /// The part must stand still.
+    /// The shard must stand still.
     pub fn past(&self, is_trunk: bool) -> io::Result<Past> {
         let Self { host: _, log: _, world, barrier, report, recorder, output, stops, channels } = self;
         Ok(Past {

@@ -22,7 +22,7 @@ use memchr::memmem;
 use serde::{Deserialize, Serialize};
 use std::{io, path::Path, sync::Arc};
 
-/// The most that one part keeps of what its guests report for the recording.
+/// The most that one shard keeps of what its guests report for the recording.
 const MAX_KEPT_BYTES: usize = 256 << 20;
 /// What a path takes of that, beside its own bytes.
 const PATH_BYTES: usize = 128;
@@ -240,7 +240,7 @@ impl Recorder {
         give_log(member, &recorded.measured, from.map_or(usize::MAX, |at| at + NEXT_MACHINE.len()), now_ns);
     }
 
-    /// For a part that has moved, whose guests have the recording already.
+    /// For a shard that has moved, whose guests have the recording already.
     pub fn go_on_following(&mut self, replay: Option<Arc<Replay>>) {
         self.following = replay;
     }
@@ -311,7 +311,7 @@ impl Recorder {
         }
     }
 
-    /// Sees each message of a guest before the part acts on it. The turn that sent it began at `turn_ns`.
+    /// Sees each message of a guest before the shard acts on it. The turn that sent it began at `turn_ns`.
     pub fn record_message(&mut self, world: &World, slot: usize, turn_ns: u64, message: &FromGuest) -> Flow {
         let (at_ns, kind, bytes) = match *message {
             FromGuest::Packet { to, sent_ns, bytes, .. } => (sent_ns, to.into(), bytes),
@@ -397,13 +397,13 @@ impl Recorder {
 
     /// How a run ends at this stop, given how its world would end it.
     ///
-    /// The recorded run may have waited for a caller or a branch, or been cut off, and its episode no longer says so.
+    /// The recorded run may have waited for a client or a branch, or been cut off, and its episode no longer says so.
     pub fn ending_as_recorded(&mut self, own: Option<Ending>, now_ns: u64) -> Option<Ending> {
         let Some(replay) = self.following.clone() else { return own };
         let end_ns = replay.recording.clock_ns();
         let Verdict { outcome, cause, reason, culprit } =
             replay.recording.verdict().filter(|_| now_ns >= end_ns)?.clone();
-        // A caller's kill is a planned one here, so nothing waits for its restart.
+        // A client's kill is a planned one here, so nothing waits for its restart.
         let own = own.filter(|own| own.cause != Some(Cause::Killed) || cause == own.cause);
         let how = match own.as_ref().map(|own| own.outcome) {
             _ if now_ns > end_ns => "it did not end".to_owned(),
@@ -435,7 +435,7 @@ impl Recorder {
         Ok(self.save(world, folder, now_ns, Some(Verdict { outcome, cause, reason, culprit }))?)
     }
 
-    /// Writes the recording so far to the part's folder. The cluster must be at a stop.
+    /// Writes the recording so far to the shard's folder. The cluster must be at a stop.
     pub fn save(&mut self, world: &World, folder: &Path, clock_ns: u64, verdict: Option<Verdict>) -> io::Result<()> {
         let (plan, members) = (&world.plan, std::mem::take(&mut self.members));
         let mut piece = Piece { parts: plan.hosts.len().max(1) as u16, clock_ns, verdict, members, ..Piece::default() };

@@ -1,4 +1,4 @@
-//! What a part says about itself.
+//! What a shard says about itself.
 
 use crate::part::real_ns;
 use lockstep_barrier::{Barrier, Warp};
@@ -6,7 +6,7 @@ use lockstep_record::Record;
 use lockstep_world::World;
 
 pub struct Report {
-    /// All but what the world has recorded, and what the barrier has counted since this part began.
+    /// All but what the world has recorded, and what the barrier has counted since this shard began.
     pub record: Record,
     running_since_real_ns: Option<u64>,
 }

@@ -1,4 +1,4 @@
-//! A part's state as a snapshot holds it, and whether this host can take it up.
+//! A shard's state as a snapshot holds it, and whether this host can take it up.
 
 use super::{Past, host_files::HostFiles};
 use crate::{
@@ -46,7 +46,7 @@ impl Saved {
         fixed.map(|entry| as_path(&entry.path).to_owned())
     }
 
-    /// The past of the part that `spec` asks for, on the host that `base` shows.
+    /// The past of the shard that `spec` asks for, on the host that `base` shows.
     pub fn take_up(self, spec: &PartSpec, base: &BaseView, is_continuation: bool) -> Result<Past, Error> {
         let Self { mut past, host_files, why_stale, register_sets } = self;
         let now_ns = past.position.now_ns;

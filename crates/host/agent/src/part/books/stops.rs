@@ -1,4 +1,4 @@
-//! The stops that this part has asked the whole cluster for, and who waits for each.
+//! The stops that this shard has asked the whole cluster for, and who waits for each.
 
 use crate::{
     Answer,
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Past this many requests on their way, guests' requests for faults are refused.
 const MAX_UNANSWERED: usize = 1024;
 
-/// A stop's time, and its rank among those at that time: the schedule's, then guests' by member, and then callers'.
+/// A stop's time, and its rank among those at that time: the schedule's, then guests' by member, and then clients'.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct When(u64, u32);
 
@@ -37,7 +37,7 @@ impl When {
 
 pub struct Stops {
     part: u16,
-    /// The requests that this part has asked for and not yet seen, by ticket.
+    /// The requests that this shard has asked for and not yet seen, by ticket.
     unanswered: BTreeMap<u64, (StopReason, When, Option<Waiter>)>,
     last_ticket: u64,
     ticks: Ticks,
@@ -65,7 +65,7 @@ pub enum Waiter {
     },
     Opener(OpenRequest),
     Extractor(ExtractRequest),
-    /// It waits on for the next stop, which shows that every part found its files whole at this one.
+    /// It waits on for the next stop, which shows that every shard found its files whole at this one.
     Checker(Box<Waiter>),
     Leaver {
         channel: u64,
@@ -113,7 +113,7 @@ impl Stops {
         if part == self.part { self.unanswered.remove(&ticket)?.2 } else { None }
     }
 
-    /// Whether a request of a caller's has yet to be carried out. A checkpoint only fills a cache, so nobody would miss it.
+    /// Whether a request of a client's has yet to be carried out. A checkpoint only fills a cache, so nobody would miss it.
     pub fn has_callers(&self) -> bool {
         self.unanswered.values().any(|(reason, When(_, rank), waiter)| match waiter {
             _ if *rank == When::CHECKPOINT => false,
@@ -122,7 +122,7 @@ impl Stops {
         })
     }
 
-    /// What guests have asked for. They wait for it in a fork's copy too, while callers wait only on the source.
+    /// What guests have asked for. They wait for it in a fork's copy too, while clients wait only on the source.
     pub(super) fn of_guests(&self) -> impl Iterator<Item = GuestsStop> {
         self.unanswered.values().filter_map(|(reason, when, waiter)| match (reason, waiter) {
             (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some((slot, id)))),

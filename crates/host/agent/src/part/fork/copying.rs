@@ -49,7 +49,7 @@ impl Fork<'_> {
     }
 
     /// The cluster stands still meanwhile, so members are copied side by side, each on cores of its own: left to the host,
-    /// several end up waiting for one. Other parts' cores are left alone, but for the copies' `homes`.
+    /// several end up waiting for one. Other shards' cores are left alone, but for the copies' `homes`.
     pub(super) fn for_each_member<T: Send>(
         &self,
         homes: &[usize],

@@ -32,7 +32,7 @@ pub struct Fork<'a> {
 impl Fork<'_> {
     pub fn serve(mut self, ForkRequest { lease, lease_ms, target }: ForkRequest) -> Flow {
         let is_leased = self.books.world.control.has_fork_stop(lease);
-        // If the caller is gone, dropping the copies removes them.
+        // If the client is gone, dropping the copies removes them.
         match target {
             ForkTarget::Copies(copies, answer) => {
                 _ = answer.send(if is_leased { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) });
@@ -44,7 +44,7 @@ impl Fork<'_> {
         Ok(())
     }
 
-    /// The outer error ends the part.
+    /// The outer error ends the shard.
     pub fn save(&mut self, to: File, key: Option<Key>) -> Flow<Result<Saving, Error>> {
         let unsaved = match self.stand_still()? {
             Err(error) => Err(error.into()),
@@ -62,7 +62,7 @@ impl Fork<'_> {
             (Ok(()), None) => self.copy(&specs)?,
         };
         let start = |mut copies: Vec<NewCopy>| {
-            // A trunk is dropped with no record, so its next branch is counted for its run so far.
+            // A base run is dropped with no record, so its next branch is counted for its run so far.
             if let Some(first) = copies.first_mut().filter(|_| specs[0].branch.is_some()) {
                 let (its, own) = (&mut first.runner.books.report.record, &mut self.books.report.record);
                 std::mem::swap(&mut its.counted_elsewhere, &mut own.counted_elsewhere);

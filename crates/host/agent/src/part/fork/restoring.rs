@@ -1,4 +1,4 @@
-//! Making a part from a snapshot, with no source. Paths, hosts and placement come from the spec, and never from the file.
+//! Making a shard from a snapshot, with no source. Paths, hosts and placement come from the spec, and never from the file.
 
 use super::{Fork, NewCopy, saving::add_trees};
 use crate::{
@@ -11,14 +11,14 @@ use lockstep_stamps::Seal;
 use rayon::prelude::*;
 use std::{fs::File, os::fd::AsFd, time::Duration};
 
-/// What a restored part is to the one that was saved.
+/// What a restored shard is to the one that was saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreAs {
     /// A [continuation](CopySpec::continuation), which goes on as the spec's episode.
     Continuation,
-    /// A caller's fork, with luck of its own.
+    /// A client's fork, with luck of its own.
     Copy,
-    /// The same part, on another host.
+    /// The same shard, on another host.
     Same,
     /// The same run, as the next attempt of one that was lost.
     Attempt,

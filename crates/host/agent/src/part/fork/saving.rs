@@ -1,4 +1,4 @@
-//! Saving a part that stands still. It waits only for a fork of each guest, and another thread does the rest.
+//! Saving a shard that stands still. It waits only for a fork of each guest, and another thread does the rest.
 
 use super::Fork;
 use crate::base::BaseView;
@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use std::{fs::File, io, sync::Arc};
 use tokio::sync::oneshot;
 
-/// A snapshot that is being written. The part that it is of may run or end meanwhile, but its images must last.
+/// A snapshot that is being written. The shard that it is of may run or end meanwhile, but its images must last.
 pub struct Saving(oneshot::Receiver<Result<(), Error>>);
 
 impl Saving {
@@ -36,7 +36,7 @@ pub(super) struct Unsaved {
 }
 
 impl Fork<'_> {
-    /// The part must stand still. The outer error ends it.
+    /// The shard must stand still. The outer error ends it.
     pub(super) fn fork_to_save(&self, is_trunk: bool) -> Flow<Result<Unsaved, Error>> {
         // Each guest copies its private pages and its frozen files.
         let copied_bytes = self.turns.slots.iter().enumerate().map(|(place, slot)| {

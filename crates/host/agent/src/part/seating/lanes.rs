@@ -1,11 +1,11 @@
 //! When members should run side by side, and in which lanes. It does no I/O and reads no clock.
 //!
-//! Lanes keep other cores busy, and moving members there takes time. So a part tries them once it has worked without a rest
+//! Lanes keep other cores busy, and moving members there takes time. So a shard tries them once it has worked without a rest
 //! for seconds. It keeps them only while they save time.
 
 use std::{cmp::Reverse, mem};
 
-/// What members did is judged after an eighth of the real time in windows since the part last rested, within these limits.
+/// What members did is judged after an eighth of the real time in windows since the shard last rested, within these limits.
 const PERIODS_NS: (u64, u64) = (8_000_000, 256_000_000);
 const LONG_WORK_NS: u64 = 2_000_000_000;
 /// Lanes may lose this much real time before they end, or an eighth of a period, and at most this much more of what they have
@@ -144,7 +144,7 @@ impl Lanes {
         self.wait_ns = self.wait_ns.max(20 * cost_ns);
     }
 
-    /// The part has had time to spare. Returns whether it may have had lanes.
+    /// The shard has had time to spare. Returns whether it may have had lanes.
     pub fn note_rest(&mut self) -> bool {
         mem::take(&mut self.worked_ns) >= LONG_WORK_NS
     }

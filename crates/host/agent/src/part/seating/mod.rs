@@ -1,4 +1,4 @@
-//! Which cores a part's thread and its members run on.
+//! Which cores a shard's thread and its members run on.
 
 mod dealer;
 mod lanes;
@@ -27,9 +27,9 @@ use urgency::Urgency;
 /// A hand-off takes less than this. Hand-offs that took this much more waited for the core.
 const HANDOFF_NS: u64 = 10_000;
 const SLOW_HANDOFF_NS: u64 = 200_000;
-/// How often a part asks whether another wants a core that it has borrowed.
+/// How often a shard asks whether another wants a core that it has borrowed.
 const ASK_EVERY_NS: u64 = 2_000_000;
-/// A part adds to the host's count of CPU time in steps of this much.
+/// A shard adds to the host's count of CPU time in steps of this much.
 const COUNT_EVERY_NS: u64 = 20_000_000;
 /// On claimed cores a tick ends no window for this long. Ticks come as many times as often as there are lanes.
 const CLAIMED_WINDOW_NS: u64 = 4_000_000;
@@ -37,7 +37,7 @@ const CLAIMED_WINDOW_NS: u64 = 4_000_000;
 pub struct Seating {
     host: Host,
     mailbox: Arc<Mailbox>,
-    /// The core of the part's thread, and of its first lane.
+    /// The core of the shard's thread, and of its first lane.
     pub home: usize,
     pub urgency: Urgency,
     /// Given up while the cluster is paused.
@@ -45,7 +45,7 @@ pub struct Seating {
     waited_ns: u64,
     /// What the host has not been told of yet.
     cpu_time: CpuTime,
-    /// How long the part had been idle at the last review.
+    /// How long the shard had been idle at the last review.
     idle: Duration,
     /// Only free computing borrows cores. Charges and the budgets for splits are measured, so they would depend on the host's idle cores.
     computing: Computing,
@@ -121,7 +121,7 @@ impl Seating {
         }
     }
 
-    /// Moves the calling thread to the part's core.
+    /// Moves the calling thread to the shard's core.
     pub fn sit(&self) -> io::Result<()> {
         Ok(rustix::thread::sched_setaffinity(None, &cores::set_of(&[self.home]))?)
     }
@@ -134,7 +134,7 @@ impl Seating {
         })
     }
 
-    /// A part of a spread cluster is often idle, so its core counts as free until its members run again.
+    /// A shard of a spread cluster is often idle, so its core counts as free until its members run again.
     /// It wakes on the same one, since its members would have to follow it in the middle of a pause.
     pub fn before_sleep(&mut self) -> io::Result<()> {
         self.claim.iter_mut().for_each(CoreClaim::release);
@@ -220,7 +220,7 @@ impl Seating {
         (all.wanted_ns, all.had_ns) = (all.wanted_ns + wanted_ns, all.had_ns + had_ns);
     }
 
-    /// Idle cores go to the parts that other episodes wait for, if there are any.
+    /// Idle cores go to the shards that other episodes wait for, if there are any.
     fn may_borrow(&self) -> bool {
         self.computing == Computing::Free
             && self.host.0.lends_cores
@@ -239,7 +239,7 @@ impl Seating {
         let (began_ns, wanted) = (real_ns(), count.min(MAX_LANES).min(self.host.0.cores.len()) - 1);
         if self.borrowed.len() < wanted {
             let Some(idle) = self.survey.idle_cores(&self.host.0.cores) else { return Ok(()) };
-            // Awaited parts start together, and the first to look must leave some for the rest.
+            // Awaited shards start together, and the first to look must leave some for the rest.
             let more = (wanted - self.borrowed.len()).min(idle.len().div_ceil(self.host.0.awaited.count().max(1)));
             let others = idle.into_iter().filter(|core| *core != self.home);
             self.borrowed.extend(others.filter_map(BorrowedCore::take).take(more));
@@ -254,7 +254,7 @@ impl Seating {
         Ok(())
     }
 
-    /// Brings every member back to the part's own core, until the next window at least.
+    /// Brings every member back to the shard's own core, until the next window at least.
     pub fn give_back(&mut self, slots: &[Slot]) -> io::Result<()> {
         let dealt = self.dealer.gather();
         self.pin(slots, dealt)?;
@@ -264,7 +264,7 @@ impl Seating {
         let moved = self.lanes.gather();
         self.pin(slots, moved)?;
         self.borrowed.clear();
-        // The last look would count this part's own use of them.
+        // The last look would count this shard's own use of them.
         self.survey = Survey::default();
         Ok(())
     }

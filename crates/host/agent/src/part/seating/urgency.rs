@@ -1,14 +1,14 @@
-//! Keeps whoever shares a part's core from holding up a spread cluster.
+//! Keeps whoever shares a shard's core from holding up a spread cluster.
 //!
 //! The host shares a core out in slices that end at its ticks, up to 4 ms apart. So each hand-off to or from a member could
-//! wait that long for another cluster's guest. Once it waits for a peer, a part's thread is therefore *urgent*: it takes the core
-//! when woken. It stops being so for any work that could take long.
+//! wait that long for another cluster's guest. Once it waits for a peer, a shard's thread is therefore *urgent*: it
+//! takes the core when woken. It stops being so for any work that could take long.
 
 use crate::part::turns::Slot;
 use lockstep_device::ClusterPage;
 use std::{io, mem, time::Duration};
 
-/// How long a neighbour keeps a member from starting, and how often it may do so before the part gives up.
+/// How long a neighbour keeps a member from starting, and how often it may do so before the shard gives up.
 const NUDGE_AFTER: Duration = Duration::from_micros(150);
 const MOST_NUDGES: usize = 8;
 
@@ -30,7 +30,7 @@ impl Urgency {
         self.set(false)
     }
 
-    /// A part that has waited for no peer since the last review only takes more than its share.
+    /// A shard that has waited for no peer since the last review only takes more than its share.
     pub(super) fn review(&mut self) -> io::Result<()> {
         if mem::take(&mut self.has_waited) { Ok(()) } else { self.relax() }
     }

@@ -1,4 +1,4 @@
-//! A part's guests and their turns: opening windows, what waits for each member, and whether a guest's account of
+//! A shard's guests and their turns: opening windows, what waits for each member, and whether a guest's account of
 //! itself can be true.
 
 mod memory_use;
@@ -29,7 +29,7 @@ pub struct Turns {
     pub seating: Seating,
     /// Guests write their warps to it, so it is a file of the log.
     pub page: Mapped<ClusterPage>,
-    /// When a caller was last served.
+    /// When a client was last served.
     pub called_real_ns: u64,
     mailbox: Arc<Mailbox>,
     shortcuts: Shortcuts,

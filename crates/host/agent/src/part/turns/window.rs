@@ -18,7 +18,7 @@ const LEAST_NS_A_WINDOW: u64 = 10;
 const TICKED_REAL_NS: u64 = 1_000_000;
 /// Whatever reads a clock in this thread lifts its traps, so they are set again after this many windows.
 const WINDOWS_PER_TRAP: u64 = 32;
-/// Ticks do not end a window for this long, in a part that has no peers and has had no caller for the second.
+/// Ticks do not end a window for this long, in a shard that has no peers and has had no client for the second.
 const UNATTENDED_REAL_NS: u64 = 14_000_000;
 const UNCALLED_REAL_NS: u64 = 1_000_000_000;
 /// No kernel has this many mailboxes full.
@@ -65,7 +65,7 @@ impl Turns {
         let own_ns = self.shortcuts.prepare(&mut books.world, &self.page, terms.now_ns);
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
         (0..self.slots.len()).try_for_each(|slot| self.load(books, slot))?;
-        // A part that waits long for its core finds each message there already, and so never sleeps.
+        // A shard that waits long for its core finds each message there already, and so never sleeps.
         if books.barrier.is_pausing_across_hosts() {
             self.seating.urgency.note_wait()?;
         }

@@ -202,7 +202,7 @@ proptest! {
             acts.clear();
             world.acts(&mut acts);
             random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-            // Outside callers are always able to act, and would otherwise all do so at the start.
+            // Outside clients are always able to act, and would otherwise all do so at the start.
             if !(random >> 20).is_multiple_of(64) && acts.iter().any(|act| !matches!(act, Act::Hold(_) | Act::Input(_) | Act::AskStop(_))) {
                 acts.retain(|act| !matches!(act, Act::Hold(_) | Act::Input(_) | Act::AskStop(_)));
             }

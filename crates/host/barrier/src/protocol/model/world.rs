@@ -19,7 +19,7 @@ const LAST_STOP: &[u8] = b"end";
 /// The cluster stays at this stop until another, which the first host asks for there.
 const PAUSE: &[u8] = b"pause";
 
-/// The host at which a caller asked for this stop, and how many were left to ask for.
+/// The host at which a client asked for this stop, and how many were left to ask for.
 fn caller_of(stop: &Stop) -> Option<[u8; 2]> {
     stop.payload.last_chunk().copied().filter(|_| stop.rank == Stop::AT_ONCE)
 }
@@ -82,7 +82,7 @@ pub enum Act {
     },
     Step(usize),
     Run(usize, Deed),
-    /// Real time passes for a host that keeps to the stock rate.
+    /// Real time passes for a host that keeps to the real rate.
     Wait(usize),
     Hold(usize),
     Release(usize),

@@ -1,4 +1,4 @@
-//! What an agent does between windows, in the order of a part's loop.
+//! What an agent does between windows, in the order of a shard's loop.
 
 use super::{
     Act, BASE_NS, MEMBERS, Window, World,

@@ -1,6 +1,6 @@
 //! Planning a batch's shared boots for the whole farm: as many as its episodes need, and before they need them.
 //!
-//! The other hosts restore the stored trunks. All of this is a hint, since a launch that finds no trunk boots.
+//! The other hosts restore the stored base runs. All of this is a hint, since a launch that finds no base run boots.
 
 use super::{Round, queue_of};
 use crate::{
@@ -16,7 +16,7 @@ use lockstep_api::{
 use lockstep_episode::{PrefixKey, limits::BRANCHES_PER_TRUNK};
 use std::{collections::HashMap, rc::Rc, time::Instant};
 
-/// Trunks are kept in stock for this many episodes a core, which outlasts a boot. They must all fit in the catalog.
+/// Base runs are kept in stock for this many episodes a core, which outlasts a boot. They must all fit in the catalog.
 const AHEAD: u32 = 2;
 const MOST_AHEAD: u32 = (MAX_ALIKE as u32 - 1) * (BRANCHES_PER_TRUNK - 1);
 
@@ -71,7 +71,7 @@ fn pools(farm: &Farm) -> Rc<[Pool]> {
 }
 
 impl Round<'_> {
-    /// Gives nothing for a job that shares no stored trunk with others, or that only lacks room.
+    /// Gives nothing for a job that shares no stored base run with others, or that only lacks room.
     pub(super) fn start_by_stock(&mut self, batch: &str, root: Slot, prefix: &Prefix) -> Option<Stocked> {
         let (key, wanted) = queue_of(self.farm, batch).shared_trunk(prefix)?;
         let pools = self.stocking.pools.get_or_insert_with(|| pools(self.farm)).clone();
@@ -100,7 +100,7 @@ impl Round<'_> {
         }
         let mut spares = stocks().filter_map(|(pool, supply)| Some((pool, supply.spare?))).peekable();
         let has_spare = spares.peek().is_some();
-        // A host's cores all wait for its first trunk, so a second would only hold that one up.
+        // A host's cores all wait for its first base run, so a second would only hold that one up.
         let restores = |(pool, boot): (&Pool, ClusterId), round: &mut Self| {
             round.try_start(batch, root, Start::Stored(boot), false, |farm, host| {
                 pool.hosts.contains_key(host) && !farm.warmth.is_restoring(host, key)
@@ -116,7 +116,7 @@ impl Round<'_> {
         is_coming.then_some(Stocked::Coming)
     }
 
-    /// Has the hosts that will restore a boot's trunk fetch its files meanwhile. One that fails is heard of at its launch.
+    /// Has the hosts that will restore a boot's base run fetch its files meanwhile. One that fails is heard of at its launch.
     fn send_files_ahead(&mut self, batch: &str, root: Slot, (key, wanted): (PrefixKey, u32), pool: &Pool) {
         let queue = self.queue(batch);
         if !queue.sent_ahead.insert(key) {

@@ -1,4 +1,4 @@
-//! Callers' requests, on a farm whose hosts differ or whose store is slow.
+//! Clients' requests, on a farm whose hosts differ or whose store is slow.
 
 use super::*;
 

@@ -12,7 +12,7 @@ fn twins() -> [String; 2] {
     ["5s", "setup_complete"].map(|fork_at| format!("fork_at = '{fork_at}'\n{PLAIN}{branches}"))
 }
 
-/// Gives the next leader a trunk that was on its way to its fork, and is now in this state.
+/// Gives the next leader a base run that was on its way to its fork, and is now in this state.
 async fn with_inherited_trunk<T>(
     text: &str,
     state: PartState,
@@ -98,7 +98,7 @@ async fn a_fork_that_a_broken_link_cuts_short_is_no_attempt() {
     .await;
 }
 
-/// What a host holds, whoever leads. Its trunks fail during their set-up if they are doomed, and its branches pass.
+/// What a host holds, whoever leads. Its base runs fail during their set-up if they are doomed, and its branches pass.
 #[derive(Default)]
 struct Holder {
     parts: HashMap<ClusterId, PartState>,

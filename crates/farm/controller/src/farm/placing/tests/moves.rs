@@ -1,4 +1,4 @@
-//! A caller's cluster lives for as long as any host could hold it.
+//! A client's cluster lives for as long as any host could hold it.
 
 use super::*;
 use lockstep_api::{link::LaunchSpec, moving::Step};

@@ -1,4 +1,4 @@
-//! What callers read of batches while commits are under way.
+//! What clients read of batches while commits are under way.
 
 use super::*;
 use crate::objects::Ending;

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 const SPREAD: &str = "spread = 2\n[[member]]\nname = 'm'\ncount = 2\nverdict = true\ncommand = ['true']\n";
 
-/// Plays hosts until the batch has ended. `refusal` goes by host and part, and `ending` by a cluster's hosts.
+/// Plays hosts until the batch has ended. `refusal` goes by host and shard, and `ending` by a cluster's hosts.
 async fn play(
     leader: &Arc<Leader>,
     names: &[&str],

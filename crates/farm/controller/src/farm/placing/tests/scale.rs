@@ -12,7 +12,7 @@ fn join(leader: &Arc<Leader>, machine: u64) -> FakeAgent {
     FakeAgent::join_as(leader, Agent { machine, ..FakeAgent::describe(&format!("h{machine}")) }, Vec::new()).unwrap()
 }
 
-/// How often the leader looks up a host, a batch or a cluster, to fill a place that has come free on a full farm.
+/// How often the leader looks up a host, a batch or a cluster, to fill a run slot that has come free on a full farm.
 async fn lookups_for_a_place(hosts: u64) -> u64 {
     let work = async |leader: &Arc<Leader>| {
         for nth in 0..5 * hosts {

@@ -79,7 +79,7 @@ async fn a_failure_of_one_run_in_twenty_is_reported_at_that_rate_whatever_one_ho
         let (reports, closed) = placing(&stores, work).await;
         assert_eq!(closed, Vec::from_iter((sickness != Sickness::None).then_some("h0")));
         assert!(reports.iter().all(|it| it.reason.as_deref() == Some("right") && it.host_notices.is_empty()));
-        // No run on a sound host was repeated.
+        // No run on a healthy host was repeated.
         let failed = reports.iter().filter(|report| report.outcome == Outcome::Fail).count();
         assert_eq!((reports.len(), failed), (planted.len(), planted.iter().filter(|it| **it).count()), "{sickness:?}");
         assert!(reports.len() == RUNS as usize && (10..=30).contains(&failed));

@@ -1,4 +1,4 @@
-//! What a leader does when hosts and owners fall silent, in virtual time.
+//! What a leader does when hosts and owners become unreachable, in virtual time.
 
 use super::{callers::client_of, *};
 use lockstep_api::{HostState, Owner};
@@ -156,7 +156,7 @@ async fn a_client_waits_for_a_lost_host_to_come_back_unless_it_prefers_not_to() 
 
 #[tokio::test]
 async fn an_owners_lease_stands_still_for_ten_minutes_while_most_hosts_are_silent_and_not_dead() {
-    // Of the hosts besides the holder, so many are heard, silent and dead.
+    // Of the hosts besides the holder, so many are heard, unreachable and dead.
     for (hears_holder, [heard, silent, dead], stands_still) in [
         (true, [0, 0, 0], false),
         (true, [1, 1, 0], false),

@@ -79,7 +79,7 @@ fn only_the_verdicts_that_a_finding_may_have_swayed_get_a_notice() {
     assert!(!is_noticed(&lacking, "a", 5, 1, 1));
 }
 
-/// Hosts of drawn speeds that lack drawn files, some of which do not answer, under leaders that come and go.
+/// Hosts of random speeds that lack random files, some of which do not answer, under leaders that come and go.
 #[test]
 fn whatever_hosts_lack_most_stay_open_and_none_is_closed_without_cause() {
     for seed in 0..2000 {
@@ -88,7 +88,7 @@ fn whatever_hosts_lack_most_stay_open_and_none_is_closed_without_cause() {
         let is_slow = Vec::from_iter((0..hosts).map(|_| rng.random_bool(slow_share.powi(2))));
         let lacks = [(); 6].map(|()| Vec::from_iter((0..hosts).map(|_| rng.random_bool(lacking_share.powi(2)))));
         for _ in 0..40 {
-            // Sound hosts differ by a factor of two, and the others are five times slower than any of those.
+            // Healthy hosts differ by a factor of two, and the others are five times slower than any of those.
             let speed =
                 |is_slow: &bool| if *is_slow { rng.random_range(100..=200) } else { rng.random_range(1000..=2000) };
             let peers = farm(&Vec::from_iter(is_slow.iter().map(speed)));
