@@ -14,8 +14,10 @@ use std::{
     sync::LazyLock,
 };
 
-/// The most host processes in a cluster and all its forks together, on one host.
+/// The most host processes in a cluster and all its forks together, on one host. A large cluster [gets more](most_processes).
 pub const MAX_GROUP_PROCESSES: u64 = 8192;
+/// A Kubernetes node with ten pods has about 40 processes, so this is room for a cluster of them and two forks.
+const PROCESSES_PER_MEMBER: u64 = 128;
 /// The user and group of guests whose agent [is root](is_root). Root is exempt from the process limit, and owns secrets.
 pub const NOBODY: u32 = 65_534;
 /// A guest's descriptors stay below this. The kernel is executed from this very number, so no guest can exec again.
@@ -88,8 +90,14 @@ pub fn init(as_root: bool, empty: BorrowedFd) -> io::Result<()> {
     Ok(())
 }
 
+/// The limit on the processes of a cluster of this many members and its forks. It never passes half of the 32,768 process ids
+/// that Linux has by default.
+pub fn most_processes(members: usize) -> u64 {
+    (members as u64 * PROCESSES_PER_MEMBER).clamp(MAX_GROUP_PROCESSES, 2 * MAX_GROUP_PROCESSES)
+}
+
 /// The last step before the seccomp filter and the exec.
-pub fn guest(cpu: Option<usize>) -> io::Result<()> {
+pub fn guest(cpu: Option<usize>, most_processes: u64) -> io::Result<()> {
     // How much memory a program has touched must not depend on the host.
     raw::allow_huge_pages_only_on_request()?;
     SigSet::empty().thread_set_mask()?;
@@ -98,8 +106,8 @@ pub fn guest(cpu: Option<usize>) -> io::Result<()> {
         pin(None, cpu).doing(format_args!("moving to CPU {cpu}"))?;
     }
     for (resource, most) in [
-        (Resource::Nproc, MAX_GROUP_PROCESSES),
-        (Resource::Sigpending, 4 * MAX_GROUP_PROCESSES),
+        (Resource::Nproc, most_processes),
+        (Resource::Sigpending, 4 * most_processes),
         (Resource::Nofile, DESCRIPTOR_LIMIT as u64),
         (Resource::Memlock, 0),
         (Resource::Rtprio, 0),

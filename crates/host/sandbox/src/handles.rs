@@ -50,6 +50,7 @@ struct Shared {
     sandbox: Sandbox,
     init: OwnedFd,
     init_pid: Pid,
+    most_processes: u64,
     trees: Mutex<HashMap<Tree, Arc<OwnedFd>>>,
     census: Mutex<Option<(Instant, Census)>>,
 }
@@ -107,8 +108,14 @@ impl Sandbox {
         }
     }
 
-    /// Makes the namespaces for a new cluster.
+    /// Makes the namespaces for a few members.
     pub fn sandbox_group(&self) -> io::Result<SandboxGroup> {
+        self.sandbox_group_for(1)
+    }
+
+    /// Makes the namespaces for a new cluster, with a limit on processes that suits its size.
+    pub fn sandbox_group_for(&self, members: usize) -> io::Result<SandboxGroup> {
+        let most_processes = crate::confine::most_processes(members);
         let (init, init_end) = wire::control_pair()?;
         drop(self.tell(&ToWarden::SandboxGroup, &[self.kernel.as_fd(), init_end.as_fd()])?);
         drop(init_end);
@@ -116,7 +123,7 @@ impl Sandbox {
         answer.map_err(io::Error::other)?;
         let init_pid = enclosed.sender.ok_or_else(|| io::Error::other("the sandbox's init gave no process id"))?;
         let (trees, census) = Default::default();
-        Ok(SandboxGroup(Arc::new(Shared { sandbox: self.clone(), init, init_pid, trees, census })))
+        Ok(SandboxGroup(Arc::new(Shared { sandbox: self.clone(), init, init_pid, most_processes, trees, census })))
     }
 
     fn tell(&self, request: &ToWarden, fds: &[BorrowedFd]) -> io::Result<MutexGuard<'_, Warden>> {
@@ -176,7 +183,7 @@ impl SandboxGroup {
             launch.store.as_fd(),
         ];
         let own = identify(&[launch.memory.as_fd(), launch.warp_page, guest_end.as_fd()])?;
-        let line = self.admit(&ToInit::Launch { cpu: launch.cpu }, &given)?;
+        let line = self.admit(&ToInit::Launch { cpu: launch.cpu, most_processes: self.0.most_processes }, &given)?;
         Ok(Member::new(self.clone(), line, control, own))
     }
 

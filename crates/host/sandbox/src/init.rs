@@ -144,8 +144,8 @@ impl Init<'_> {
         let [control] = enclosed.exactly()?;
         self.watch(member.control.insert(control), number)?;
         match request {
-            ToInit::Launch { cpu } => {
-                let pid = self.launch(Enclosed { descriptors, sender: None }, cpu)?;
+            ToInit::Launch { cpu, most_processes } => {
+                let pid = self.launch(Enclosed { descriptors, sender: None }, cpu, most_processes)?;
                 self.join(member, pid)
             }
             ToInit::Adopt { cpu, processes } => {
@@ -163,7 +163,7 @@ impl Init<'_> {
         wire::send(control, &0u8, &self.proc.usage_of(pid)?.each_ref().map(AsFd::as_fd), SendFlags::DONTWAIT)
     }
 
-    fn launch(&self, enclosed: Enclosed, cpu: Option<usize>) -> io::Result<Pid> {
+    fn launch(&self, enclosed: Enclosed, cpu: Option<usize>, most_processes: u64) -> io::Result<Pid> {
         let given: [OwnedFd; 6] = enclosed.exactly()?;
         if let Some(child) = raw::fork(UnshareFlags::empty())? {
             return Ok(child);
@@ -173,7 +173,7 @@ impl Init<'_> {
         let standard = [self.last_words.1.as_fd(); 3];
         let descriptors: Vec<_> = standard.into_iter().chain(given.iter().map(AsFd::as_fd)).collect();
         raw::exec(self.kernel, confine::DESCRIPTOR_LIMIT, &descriptors, || {
-            confine::guest(cpu)?;
+            confine::guest(cpu, most_processes)?;
             seccompiler::apply_filter(self.filter).map_err(io::Error::other)
         })
     }

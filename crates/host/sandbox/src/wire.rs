@@ -40,7 +40,7 @@ pub type Answer = Result<(), String>;
 #[derive(Serialize, Deserialize)]
 pub enum ToInit {
     /// Also carries the guest's six descriptors, in order.
-    Launch { cpu: Option<usize> },
+    Launch { cpu: Option<usize>, most_processes: u64 },
     /// A copy, whose processes announce themselves on that socket.
     Adopt { cpu: Option<usize>, processes: u32 },
 }

@@ -127,6 +127,20 @@ fn a_failing_guest_is_quoted() {
 }
 
 #[test]
+fn a_large_cluster_may_have_more_processes_up_to_twice_as_many() {
+    let sandbox = Sandbox::start(&PROBE).unwrap();
+    let own_limit = rustix::process::getrlimit(rustix::process::Resource::Nproc).maximum.unwrap_or(u64::MAX);
+    for (members, most) in [(8, 8192), (64, 8192), (100, 12_800), (2000, 16_384)] {
+        let probe = Probe::start(&sandbox.sandbox_group_for(members).unwrap(), None, None);
+        assert!(probe.is_alive());
+        let limits = fs::read_to_string(proc_file(probe.pid(), "limits")).unwrap();
+        let line = limits.lines().find_map(|line| line.strip_prefix("Max processes")).unwrap();
+        let most = own_limit.min(most).to_string();
+        assert_eq!(Vec::from_iter(line.split_whitespace()), [&most, &most, "processes"]);
+    }
+}
+
+#[test]
 fn a_fork_bomb_is_capped_and_leaves_nothing() {
     // A few of these at once would use up the process ids of a host with the default 32,768.
     let one_at_a_time = fs::File::open("/tmp").unwrap();

@@ -67,7 +67,7 @@ impl PartRunner {
         if let Some((first, asked)) = books.world.members.first_mut().zip(asked) {
             first.add_notice(0, &format!("the episode asks for {asked} cores, and its host has only {has}"));
         }
-        let group = host.0.sandbox.sandbox_group()?;
+        let group = host.0.sandbox.sandbox_group_for(books.world.members.len())?;
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
         let launch = |slot| turns.launch(host, &group, books, slot);
         turns.slots = (0..books.world.members.len()).map(launch).collect::<io::Result<_>>()?;

@@ -78,7 +78,8 @@ impl NewCopy {
             add_trees(&mut trees, slot, world.machine(slot), tree.as_deref())?;
             file_trees.push(tree);
         }
-        let (group, pages) = (host.0.sandbox.sandbox_group()?, (books.log.page_file().as_fd(), &*turns.page));
+        let group = host.0.sandbox.sandbox_group_for(world.members.len())?;
+        let pages = (books.log.page_file().as_fd(), &*turns.page);
         let guests = snapshot.unpack(&wanted, &trees)?.into_par_iter().zip(file_trees).enumerate().with_max_len(1);
         let home = turns.seating.home;
         let slots =
