@@ -163,6 +163,22 @@ fn a_recovery_action_that_fails_or_cannot_run_is_no_pass() {
 }
 
 #[test]
+fn a_recovery_action_that_is_still_running_at_the_verdict_is_no_pass() {
+    let scratch = Scratch::new();
+    let run = |undo_s, more: &str| {
+        let db = format!("{DB}actions.slow = {{ run = ['true'], undo = ['sleep', '{undo_s}'] }}\n");
+        let fault = format!("run = {{ member = 'db1', action = 'slow' }}\n{more}");
+        scratch.run(&(judge(9) + &db + &faults(&[(1, &fault)])), &[])
+    };
+    run(1000, "lasting = '3s'").exits(1);
+    let report = scratch.report("episode");
+    let reason = report["reason"].as_str().unwrap();
+    assert!(report["outcome"] == "incomplete" && reason.contains("finished its `undo`"), "{report}");
+    run(2, "lasting = '3s'").exits(0);
+    run(1000, "lasting = '3s'\noptional = true").exits(0);
+}
+
+#[test]
 fn a_sweep_is_no_pass_if_its_aimed_faults_of_one_kind_find_targets_but_never_a_request() {
     let sweep = "[[sweep]]\ncount = 12\nfaults = 1\ngap = ['1s', '2s']\nlasting = ['1s', '2s']\npick = 'asked'
         members = ['db1']\nactions = ['freeze', 'slow_lookup']";

@@ -18,11 +18,14 @@ use super::{
     life::{Author, Origin},
 };
 use lockstep_device::{NEVER, ToGuest, service::Errand};
-use lockstep_episode::{Action, Aimed, Fault, PodAction, Quarry};
+use lockstep_episode::{Action, Aimed, Deed, Fault, PodAction, Quarry};
 use lockstep_node_plan::pods::MET;
 use lockstep_record::{Event, EventKind, FaultSource};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+};
 
 const MOST_HUNTS: usize = 1000;
 /// Of an errand's output, if only its last line is wanted.
@@ -69,6 +72,9 @@ struct Hunt {
     ender: Option<(FaultSource, Fault)>,
     /// From when it is known to have acted, or not to.
     concluded_ns: Option<u64>,
+    /// When the `undo` of a member's own action ran. It lasts to [`NEVER`] until it has exited.
+    #[serde(default)]
+    own_undo_ns: Range<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -132,6 +138,15 @@ impl Hunt {
         Author::of(&self.fault, self.source)
     }
 
+    /// What it had yet to do at a time, in words that follow "had not yet".
+    fn lack(&self, at_ns: u64) -> Option<&'static str> {
+        if self.fault.at_ns <= at_ns && self.concluded_ns.is_none_or(|ns| ns > at_ns) {
+            return Some(if self.stage == Stage::Watching { "met a packet" } else { "acted" });
+        }
+        // An `undo` that hangs looks like one that is slow, and neither has tested the recovery.
+        (self.own_undo_ns.start < at_ns && at_ns < self.own_undo_ns.end).then_some("finished its `undo`")
+    }
+
     fn is_over(&self) -> bool {
         self.stage == Stage::InForce && self.undoings.is_empty() && self.ender.is_some()
     }
@@ -143,11 +158,9 @@ impl Aiming {
         self.hunts.iter().map(deadline).fold(NEVER, u64::min)
     }
 
-    /// The faults that had come due by a time, and of which it was not yet known whether they act. Each comes with its author and what it lacked.
+    /// The faults that had come due by a time, and of which it was not yet known whether they act or end. Each comes with its author and what it lacked.
     pub fn undecided(&self, at_ns: u64) -> impl Iterator<Item = (&Fault, Author, &'static str)> {
-        let is_open = move |hunt: &&Hunt| hunt.fault.at_ns <= at_ns && hunt.concluded_ns.is_none_or(|ns| ns > at_ns);
-        let lack = |hunt: &Hunt| if hunt.stage == Stage::Watching { "met a packet" } else { "acted" };
-        self.hunts.iter().filter(is_open).map(move |hunt| (&hunt.fault, hunt.author(), lack(hunt)))
+        self.hunts.iter().filter_map(move |hunt| Some((&hunt.fault, hunt.author(), hunt.lack(at_ns)?)))
     }
 
     /// The aimed fault that this one carries out, while it is being applied. Lineages and searches know only the aimed one.
@@ -220,6 +233,7 @@ impl World {
             undoings: Vec::new(),
             ender: None,
             concluded_ns: None,
+            own_undo_ns: 0..0,
         };
         self.ask_for_targets(&mut hunt, at_ns);
         self.tend(&mut hunt, at_ns);
@@ -305,7 +319,7 @@ impl World {
         }
         // The verdict may have come a moment ago.
         let earliest_ns = self.verdict_ns().unwrap_or(now_ns.saturating_sub(self.switch.reach_ns()));
-        hunts.retain(|hunt| !hunt.is_over() || hunt.concluded_ns > Some(earliest_ns));
+        hunts.retain(|hunt| !hunt.is_over() || hunt.concluded_ns.max(Some(hunt.own_undo_ns.end)) > Some(earliest_ns));
         self.aiming.hunts = hunts;
     }
 
@@ -379,12 +393,16 @@ impl World {
         undoings.retain(|step| {
             !matches!(step, Step::Errand { member, .. } if ends_with_power && !self.life(*member).is_powered(now_ns))
         });
+        if let Quarry::Members { deed: Deed::Run { .. }, .. } = hunt.aimed().at {
+            hunt.own_undo_ns = now_ns..NEVER;
+        }
         hunt.stage = Stage::Undoing;
         self.take_steps(hunt, undoings, LAST_WORDS_BYTES, now_ns);
     }
 
     /// A run whose fault could not be ended has not tested the recovery, so that is required as the fault is.
     fn conclude_undoing(&mut self, hunt: &mut Hunt, now_ns: u64) {
+        hunt.own_undo_ns.end = hunt.own_undo_ns.end.min(now_ns);
         if let Some(why) = Vec::from_iter(self.failures(hunt)).first() {
             let end =
                 Fault { at_ns: now_ns, action: Action::Recover(hunt.aimed().clone().into()), ..hunt.fault.clone() };
