@@ -92,7 +92,7 @@ With an episode of 7 lines and no file edited, all ten passed, in 51 s with the 
 [URLs that never changed](bugs/url-is-never-fetched-again.md), and [a search that killed the registry](bugs/search-kills-the-registry.md).
 
 Comparing every new file of a context was the simplest cure for the first. But pytest writes `__pycache__` before any fixture runs, so that would refuse most Python projects.
-So the Dockerfile's `COPY`, `ADD` and mounts say which new files count, and all do if it has a variable or anything else that is unclear. A base image's `ONBUILD` is not seen.
+So the Dockerfile's `COPY`, `ADD` and mounts say which new files count, and all do if it has a variable or anything else that is unclear. A base image's `ONBUILD` [came later](bugs/onbuild-of-a-base-image-was-not-compared.md).
 An ignored file that the test lacks was at first not compared, since that refuses each `COPY . .` beside a `.venv`. But `rm -f local.env; docker build` then passed with an image that had the file,
 and from inside it looks the same as a suite that never touched it. Sending such files to the test would tell the two apart, but would put a `.env` that only a builder's stage sees into the results. So the build is refused, and the message gives the one line that declares them all.
 

@@ -136,7 +136,7 @@ fn noted(folder: &Path) -> io::Result<Builds> {
 
 /// `files` are those of the project that the test gets. Each build is told of those that Docker was given.
 pub fn with_sources(mut builds: Builds, files: &[PathBuf]) -> Builds {
-    for Built { recipe, sources, copied } in builds.values_mut() {
+    for Built { recipe, sources, copied, .. } in builds.values_mut() {
         let ignored = Ignored::of(recipe);
         let is_given = |path: &&PathBuf| {
             let is_in = path.strip_prefix(&recipe.context).is_ok_and(|below| !ignored.has(below));

@@ -44,7 +44,7 @@ async fn run() -> Result<i32> {
     if let [_, flag, words @ ..] = &words[..]
         && flag == NOTE_FLAG
     {
-        let note = Note::take(words, &env::current_dir()?, |name| env::var(name).ok());
+        let note = Note::take(words, &env::current_dir()?, |name| env::var(name).ok(), stand_ins::onbuild_steps);
         println!("{}", serde_json::to_string(&note)?);
         return Ok(0);
     }

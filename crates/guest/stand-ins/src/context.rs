@@ -70,13 +70,35 @@ fn meant_lines(text: &str) -> impl Iterator<Item = &str> {
     text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'))
 }
 
+/// A Dockerfile with one instruction on each line, or nothing if it continues its lines in a way of its own.
+fn instructions(dockerfile: &str) -> Option<String> {
+    let has_escape = dockerfile.lines().any(|line| line.starts_with('#') && line.to_lowercase().contains("escape"));
+    (!has_escape).then(|| Vec::from_iter(meant_lines(dockerfile)).join("\n").replace("\\\n", " "))
+}
+
+/// The `ONBUILD` steps of a Dockerfile's base images, which `steps_of` looks up. If any are unknown, they may copy any file.
+pub fn inherited(recipe: &Recipe, steps_of: impl Fn(&str) -> Option<Vec<String>>) -> Vec<String> {
+    let known = || {
+        let (mut stages, mut steps) = (vec!["scratch".to_owned()], Vec::new());
+        for line in instructions(&fs::read_to_string(&recipe.file).ok()?)?.lines() {
+            let mut words = line.split_whitespace().filter(|word| !word.starts_with("--"));
+            if words.next()?.eq_ignore_ascii_case("FROM") {
+                let base = words.next().filter(|base| !base.contains(['$', '"', '\'', '\\']))?;
+                if !stages.contains(&base.to_lowercase()) {
+                    steps.extend(steps_of(base)?);
+                }
+                stages.extend(words.nth(1).map(str::to_lowercase));
+            }
+        }
+        Some(steps)
+    };
+    known().unwrap_or_else(|| vec!["COPY . .".into()])
+}
+
 /// What a Dockerfile takes from its context, or nothing if that may be any file.
 fn sources(dockerfile: &str) -> Option<Vec<String>> {
-    if dockerfile.lines().any(|line| line.starts_with('#') && line.to_lowercase().contains("escape")) {
-        return None;
-    }
     let mut sources = Vec::new();
-    for line in Vec::from_iter(meant_lines(dockerfile)).join("\n").replace("\\\n", " ").lines() {
+    for line in instructions(dockerfile)?.lines() {
         let mut words = line.split_whitespace().skip_while(|word| word.eq_ignore_ascii_case("ONBUILD")).peekable();
         let verb = words.next()?.to_uppercase();
         let flags = Vec::from_iter(std::iter::from_fn(|| words.next_if(|word| word.starts_with("--"))));
@@ -95,14 +117,16 @@ fn sources(dockerfile: &str) -> Option<Vec<String>> {
     sources.iter().all(|path| !path.contains(['$', '"', '\'', '\\', ' '])).then_some(sources)
 }
 
-/// The Dockerfile, and the files that it copies or mounts. The test has no `.git`, so that is left out.
-pub fn copied(recipe: &Recipe) -> Files {
+/// The Dockerfile, and the files that it or its [`inherited`] steps copy or mount. The test has no `.git`, so that is left out.
+pub fn copied(recipe: &Recipe, inherited: &[String]) -> Files {
     let top = recipe.context.canonicalize().unwrap_or_default();
     let behind_links = |source: &String| {
         let path = top.join(source.trim_start_matches('/')).canonicalize().ok()?;
         Some(path.strip_prefix(&top).ok()?.to_str()?.to_owned())
     };
-    let patterns = fs::read_to_string(&recipe.file).ok().and_then(|text| sources(&text)).and_then(|sources| {
+    let own = fs::read_to_string(&recipe.file).ok().and_then(|text| sources(&text));
+    let patterns = own.zip(sources(&inherited.join("\n"))).and_then(|sources| {
+        let sources = [sources.0, sources.1].concat();
         let all = sources.iter().filter_map(behind_links).chain(sources.iter().cloned());
         all.map(|source| Pattern::new(&source)).collect::<Option<Vec<_>>>()
     });
@@ -135,7 +159,13 @@ mod tests {
         }
         std::os::unix::fs::symlink("bin", folder.path().join("link")).unwrap();
         let Ok(Call::Build(call)) = Call::parse(&["build", "-ta", "."].map(String::from)) else { panic!() };
-        let found = copied(&call.recipe(folder.path(), |_| None).unwrap());
+        let recipe = call.recipe(folder.path(), |_| None).unwrap();
+        let steps_of = |base: &str| match base {
+            "a" => Some(Vec::new()),
+            "onbuild" => Some(vec!["RUN make".into(), "COPY bin /bin".into()]),
+            _ => None,
+        };
+        let found = copied(&recipe, &inherited(&recipe, steps_of));
         let has = |name: &&str| found.contains_key(&folder.path().join(name));
         assert!(has(&"Dockerfile") && !has(&".git/HEAD"));
         Vec::from_iter(ALL.split(' ').filter(has)).join(" ")
@@ -153,6 +183,19 @@ mod tests {
             ("COPY \"bin/app\" /", ALL),
             ("RUN --mount=target=/c make", ALL),
             ("# escape=`\nCOPY go.mod `\n bin /", ALL),
+        ] {
+            assert_eq!(taken(dockerfile, ""), expected, "{dockerfile}");
+        }
+    }
+
+    #[test]
+    fn a_build_takes_what_its_base_images_name_and_all_if_one_is_unknown() {
+        for (dockerfile, expected) in [
+            ("FROM onbuild\nCOPY go.mod /", "bin/app go.mod"),
+            ("from --platform=$P onbuild as First\nFROM first\nFROM scratch", "bin/app"),
+            ("FROM onbuild AS onbuild", "bin/app"),
+            ("FROM a\nFROM unknown", ALL),
+            ("ARG BASE=a\nFROM $BASE", ALL),
         ] {
             assert_eq!(taken(dockerfile, ""), expected, "{dockerfile}");
         }

@@ -113,6 +113,9 @@ pub struct Built {
     /// What the Dockerfile took, as the build began. That includes files that git ignores.
     #[serde(default)]
     pub copied: Files,
+    /// The `ONBUILD` steps of its base images.
+    #[serde(default)]
+    pub inherited: Vec<String>,
 }
 
 /// With this first argument, the members' program prints the [`Note`] of the `docker` command that follows.
@@ -127,12 +130,20 @@ pub struct Note {
 }
 
 impl Note {
-    pub fn take(words: &[String], folder: &Path, variable: impl Fn(&str) -> Option<String>) -> Self {
+    /// `steps_of` gives an image's `ONBUILD` steps, if it can find them.
+    pub fn take(
+        words: &[String],
+        folder: &Path,
+        variable: impl Fn(&str) -> Option<String>,
+        steps_of: impl Fn(&str) -> Option<Vec<String>>,
+    ) -> Self {
         let mut builds = Builds::new();
         if let Ok(Call::Build(call)) = Call::parse(words)
             && let Ok(recipe) = call.recipe(folder, variable)
         {
-            let built = Built { copied: crate::context::copied(&recipe), sources: Files::new(), recipe };
+            let inherited = crate::context::inherited(&recipe, steps_of);
+            let built =
+                Built { copied: crate::context::copied(&recipe, &inherited), sources: Files::new(), recipe, inherited };
             builds.extend(call.tags.iter().map(|name| (whole_name(name), built.clone())));
         }
         Self { mentioned: words.iter().map(|it| whole_name(it.rsplit('=').next().unwrap_or(it))).collect(), builds }
@@ -171,7 +182,7 @@ pub fn check_build(
         return Err(Refusal::new(format!("the episode has no command that builds {image:?}"), help));
     };
     let same = format!("have `{}` build it as the suite does", build.run.join(" "));
-    let Some(Built { recipe, sources, copied }) = builds.get(&whole) else {
+    let Some(Built { recipe, sources, copied, .. }) = builds.get(&whole) else {
         let message = format!("no such `docker build` of {image:?} is known to have run outside");
         return Err(Refusal::new(message, format!("{same}, and not in a step that has `inputs`")));
     };

@@ -81,7 +81,12 @@ fn build(line: &str, digest_now: Option<&str>) -> Result<(), Refusal> {
         Ok((call.tags[0].clone(), call.recipe(Path::new("/p"), |_| Some("1".into()))?))
     };
     let (_, recipe) = read("build -t app:dev --build-arg V=1 --build-arg COMMIT=abc .")?;
-    let built = Built { recipe, sources: [("/p/main.go".into(), "then".into())].into(), copied: [].into() };
+    let built = Built {
+        recipe,
+        sources: [("/p/main.go".into(), "then".into())].into(),
+        copied: [].into(),
+        inherited: Vec::new(),
+    };
     let builds = Builds::from([("docker.io/library/app:dev".into(), built)]);
     let build = Build {
         images: words("app:dev ko:dev"),
@@ -131,7 +136,7 @@ fn a_build_is_refused_if_the_test_lacks_a_file_that_the_image_took() {
     let files = |names| Files::from_iter(words(names).iter().map(|name| (Path::new("/p").join(name), "same".into())));
     let check = |now, varying| {
         let copied = files("Dockerfile src/a.py src/local.env .venv/bin/a .venv/lib/b");
-        let built = Built { recipe: recipe.clone(), sources: [].into(), copied };
+        let built = Built { recipe: recipe.clone(), sources: [].into(), copied, inherited: Vec::new() };
         let builds = Builds::from([("docker.io/library/app:dev".into(), built)]);
         let (images, run, folder, varying_files) = (words("app:dev"), words("make"), "/p".into(), words(varying));
         let build = Build { images, run, folder, varying_args: Vec::new(), varying_files };

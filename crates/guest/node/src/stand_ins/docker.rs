@@ -13,11 +13,12 @@ use lockstep_stand_ins::{
     docker::{BuildCall, Builds, Call, check_build, check_rebuild},
     find_image, whole_name,
 };
-use serde_json::json;
+use serde_json::{Map, json};
 use std::{
     env,
     fs::{self, File},
     io,
+    process::Command,
 };
 
 /// What the test's first build of each image has copied.
@@ -67,6 +68,26 @@ pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// Runs outside, before a build, and asks the real Docker. BuildKit keeps base images to itself, so one that is missing is pulled.
+pub fn onbuild_steps(image: &str) -> Option<Vec<String>> {
+    let docker = |words: &[&str]| {
+        let output = Command::new("docker").args(words).arg(image).output().ok()?;
+        output.status.success().then_some(output.stdout)
+    };
+    let inspect = || docker(&["image", "inspect", "--format", "{{json .Config}}"]);
+    let config = inspect().or_else(|| docker(&["pull", "--quiet"]).and_then(|_| inspect()));
+    let steps = config.and_then(|config| {
+        let mut config: Map<_, _> = serde_json::from_slice(&config).ok()?;
+        serde_json::from_value::<Option<_>>(config.remove("OnBuild").unwrap_or_default()).ok()
+    });
+    if steps.is_none() {
+        eprintln!(
+            "lockstep: Docker cannot show the ONBUILD steps of {image}, so the test's build must match this one in every file"
+        );
+    }
+    steps.map(Option::unwrap_or_default)
+}
+
 /// A suite that pulls it means its registry's, such as the last release.
 fn is_built(episode: &Episode, image: &str) -> bool {
     episode.outside.builds.iter().flat_map(|build| &build.images).any(|it| whole_name(it) == whole_name(image))
@@ -75,8 +96,8 @@ fn is_built(episode: &Episode, image: &str) -> bool {
 fn check(episode: &Episode, call: &BuildCall) -> Result<()> {
     let builds: Builds = fs::read(BUILDS_PATH).map_or(Ok(Builds::new()), |text| serde_json::from_slice(&text))?;
     let recipe = call.recipe(&env::current_dir()?, |name| env::var(name).ok())?;
-    let now = context::copied(&recipe);
     for image in &call.tags {
+        let now = context::copied(&recipe, builds.get(&whole_name(image)).map_or(&[], |built| &built.inherited));
         check_build(&episode.outside, &builds, (image, &recipe, &now), context::fingerprint)?;
         let path = format!("{EARLIER}/{}", digest(whole_name(image).as_bytes()));
         match fs::read(&path) {

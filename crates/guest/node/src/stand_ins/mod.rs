@@ -5,6 +5,8 @@ mod images;
 mod kind;
 mod urls;
 
+pub use docker::onbuild_steps;
+
 use crate::programs;
 use anyhow::{Context, Result};
 use lockstep_node_plan::{Cluster, KUBECONFIG, Outside, PROGRAM};
