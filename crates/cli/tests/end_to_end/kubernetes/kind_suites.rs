@@ -84,6 +84,7 @@ fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
         ("nodes", "this cluster's `nodes`"),
         ("again", "used and deleted"),
         ("edit", "app/greeting"),
+        ("inherited", "app/new.conf"),
         ("argument", "--build-arg FLAVOUR"),
         ("compiled", "tool/made"),
         ("twice", "tool/stamp has changed"),

@@ -4,6 +4,7 @@ case $(cat /run/lockstep/branch) in
 *nodes) { cat kind.yaml && echo '  - role: worker'; } | kind create cluster --config - ;;
 *again) kubectl create configmap old && kind delete cluster && kind create cluster ;;
 *edit) echo edited > app/greeting && make image ;;
+*inherited) touch app/new.conf && make image ;;
 *argument) make image FLAVOUR=other ;;
 *compiled) make tool-image FLAVOUR=other ;;
 *twice) make tool-image STAMP=old && make tool-image STAMP=new ;;
