@@ -25,14 +25,12 @@ impl Node {
     /// Ends clients' clusters, so that their folders have all their output, their results and their records.
     pub(super) async fn leave_callers_clusters(&self) {
         let leave = async |id| {
-            let ((part, lineage), stay) = (self.part(id).ok().filter(|(_, it)| it.steered)?, self.stay(id).ok()?);
+            let ((part, _), stay) = (self.part(id).ok().filter(|(_, it)| it.steered)?, self.stay(id).ok()?);
             let mut state = part.state();
             let has_ended = async { state.wait_for(|state| matches!(state, State::Ended(_))).await.is_ok() };
             let reason = format!("the agent of host {} was stopped", self.agent.name);
-            // Only the first shard can end them all, and its agent may be stopping too.
-            if lineage.part == 0
-                && matches!(timeout(HANDING_IN, part.command(Command::CutOff { reason })).await, Ok(Ok(_)))
-            {
+            // Any shard can end them all. The request fails if another shard has just done so.
+            if matches!(timeout(HANDING_IN, part.command(Command::CutOff { reason })).await, Ok(Ok(_))) {
                 has_ended.await;
             } else if timeout(HANDING_IN, has_ended).await.is_err() {
                 part.remove().await;
