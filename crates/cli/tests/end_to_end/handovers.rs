@@ -54,7 +54,7 @@ fn an_agent_that_stops_with_no_leader_leaves_output_and_results_to_the_next() {
 
 #[test]
 fn a_spread_cluster_that_is_stopped_with_no_leader_keeps_its_results_or_says_so() {
-    for stopped in [0, 1] {
+    for (stopped, is_other_killed) in [(0, false), (1, false), (1, true)] {
         let mut nodes = Nodes::new(1);
         nodes.set_env("LOCKSTEP_NOTICE", "1h");
         let controller = nodes.controller(0, &["--data", "data"]);
@@ -62,21 +62,26 @@ fn a_spread_cluster_that_is_stopped_with_no_leader_keeps_its_results_or_says_so(
         nodes.write("e.toml", format!("spread = 2\n{WRITER}count = 2\n"));
         let id = nodes.lockstep(&["start", "e.toml", "--until", "1m"]).ok();
         let host = nodes.status(&id)["members"][format!("m{stopped}")]["host"].clone();
-        let (name, agent) = agents.iter_mut().find(|(name, _)| host == *name).unwrap();
+        agents.sort_by_key(|(name, _)| host != *name);
+        let [(name, agent), (others_name, other)] = &mut agents;
         drop(controller);
+        if is_other_killed {
+            other.0.kill().and_then(|()| other.0.wait()).unwrap();
+        }
         agent.signal(Signal::TERM);
         assert!(agent.0.wait().unwrap().success());
 
         let _controller = nodes.controller(0, &["--data", "data"]);
         nodes.set_env("LOCKSTEP_NOTICE", "0s");
-        let _agent = nodes.agent(name, 1);
+        let _agents = (nodes.agent(name, 1), is_other_killed.then(|| nodes.agent(others_name, 1)));
         nodes.lockstep(&["wait", &id]);
         let report = nodes.lockstep(&["collect", &id, "--out", "out", "--json"]).exits(3);
         let report: Value = serde_json::from_str(&report.stdout).unwrap();
         let has_results = nodes.path(report["folder"].as_str().unwrap()).join("results/m1/left").exists();
         let says_so = report["notices"].to_string().contains("it has no `results`");
-        assert_eq!((has_results, says_so), (stopped == 0, stopped == 1), "{report}");
-        assert_eq!(nodes.lockstep(&["logs", &id]).ok().matches("said").count(), 2);
+        assert_eq!((has_results, says_so), (!is_other_killed, is_other_killed), "{report}");
+        let logs = nodes.lockstep(&["logs", &id]).exits(if is_other_killed { 3 } else { 0 });
+        assert_eq!(logs.stdout.matches("said").count(), if is_other_killed { 1 } else { 2 });
     }
 }
 
