@@ -5,5 +5,5 @@
 - **Cause:** A step's files had one fixed time, to keep the times of a checkout out of its stage's key. The test's own files kept their times, but an upload has whole seconds, so two within one second were equal too.
 - **Fix:** All the files of such a machine are sorted by their times, and dated one second apart in that order. Equal times stay equal. The order is in the key, and the times are not.
 - **Other ways:** Real times would have cost the install at each checkout. Running every `run` step each time would have cost it always. Two checkouts can still differ in their order, since files that git writes within one tick of the clock are equal. That costs a step, and never the boot.
-- **Left:** Guests see no folder's time, so a rule of `make` that depends on a folder can still differ. That is [a known issue](../../docs/reference/known-issues.md#make-does-not-see-a-folders-time).
+- **Mended later:** [Rules that depend on a folder](make-in-a-test-did-not-see-a-folders-time.md).
 - **Test:** `make_finds_the_same_files_stale_in_a_step_and_in_the_test_and_a_later_checkout_keeps_the_stages`, with `make` as its judge.

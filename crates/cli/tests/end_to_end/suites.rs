@@ -370,6 +370,32 @@ fn make_sees_that_a_source_is_newer_than_what_was_built_from_it() {
 }
 
 #[test]
+fn make_sees_the_times_of_folders_and_parts_of_a_second() {
+    let files = [("Makefile", "all: crds source\n\tfalse"), ("all", ""), ("crds/one", ""), ("source", "")];
+    let scratch = Scratch::project("", &files);
+    for (folder, source, code) in
+        [("01", "01", 0), ("09", "01", 1), ("05.6", "01", 1), ("01", "05.6", 1), ("05.5", "05.4", 0)]
+    {
+        let date = |second, names| format!("touch -d '2021-01-01 00:00:{second}' {names}");
+        let dates = [date("05.5", "all"), date("00", "crds/one"), date(folder, "crds"), date(source, "source")];
+        let outside = scratch.shell(&format!("cd project; {}; make -q && echo 0 || echo 1", dates.join("; ")));
+        assert_eq!(outside.trim(), code.to_string());
+        scratch.test(&["--", "make"]).exits(code);
+    }
+}
+
+#[test]
+fn a_virtual_environment_works_through_a_link() {
+    let mut scratch = Scratch::project("", &[("empty", "")]);
+    scratch.shell(
+        r#"/usr/bin/python3 -m venv --without-pip real; ln -s real link; touch "$(echo real/lib/*/site-packages)/mine.py"
+        printf '#!%s\nimport mine' "$PWD/real/bin/python3" > real/bin/runner; chmod +x real/bin/runner"#,
+    );
+    scratch.put_first_on_path("link/bin");
+    scratch.test(&["--", "runner"]).exits(0);
+}
+
+#[test]
 fn go_loses_no_package_that_hides_its_output_and_runs_no_test_outside() {
     let quiet = r#"package quiet
 import ("os"; "testing")

@@ -9,15 +9,16 @@ mod outside;
 pub mod staging;
 mod toolchain;
 
-use cache::Cache;
+use cache::{Cache, fixed_time};
 use lockstep_episode::{Episode, GuestFile, Member, Source};
-use lockstep_suite_plan::{JOB_VARIABLE, Job, PLAN_PATH, PLAN_VARIABLE, PROGRAM, Plan, RESULTS_FOLDER};
+use lockstep_suite_plan::{JOB_VARIABLE, Job, PLAN_PATH, PLAN_VARIABLE, PROGRAM, Plan, RESULTS_FOLDER, times};
 use path_clean::PathClean;
 use staging::Times;
 use std::{
     cell::{OnceCell, RefCell},
     collections::HashSet,
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -116,6 +117,7 @@ impl<'a> Supplier<'a> {
         let program = self.program.get().cloned().map_or_else(|| self.copies.file(TEST_PROGRAM, 0o755), Ok)?;
         give(member, PROGRAM, self.program.get_or_init(|| program).clone())?;
         if let Some((command, folder)) = plan.step.take() {
+            self.give_times(member)?;
             return self.give_toolchain(member, &mut plan, &command, folder.as_ref());
         }
         let folder = PathBuf::from(member.working_dir.clone().unwrap_or_default());
@@ -124,6 +126,7 @@ impl<'a> Supplier<'a> {
                 *source = self.stage(source, folder == *path, Times::Own)?;
             }
         }
+        self.give_times(member)?;
         let start = member.command.len().saturating_sub(plan.words);
         let command = member.command[start..].to_vec();
         self.compile(member, &mut plan, &command, &folder)?;
@@ -133,6 +136,26 @@ impl<'a> Supplier<'a> {
         member.results.push(RESULTS_FOLDER.into());
         set_job(member, if plan.each { &Job::Each } else { &Job::Whole });
         give(member, PLAN_PATH, self.copies.file(&serde_json::to_vec(&plan)?, 0o644)?)
+    }
+
+    /// The member's files must be the copies, and its toolchain not yet among them.
+    fn give_times(&self, member: &mut Member) -> io::Result<()> {
+        let (mut times, mut newest) = (times::Times::new(), fixed_time());
+        for GuestFile { path, source } in member.files.iter().filter(|file| file.source.packed_digest().is_none()) {
+            let Source::Local(copy) = source else { continue };
+            for entry in WalkDir::new(copy).sort_by_file_name() {
+                let (entry, found) = entry.and_then(|entry| entry.metadata().map(|found| (entry, found)))?;
+                let below = entry.path().strip_prefix(copy).expect("the walk began there");
+                let place = PathBuf::from_iter(Path::new(path).iter().chain(below)).into_os_string().into_string();
+                if let (Ok(place), false) = (place, found.is_symlink()) {
+                    newest = newest.max(found.modified()?);
+                    times.extend((found.is_dir() || found.mtime_nsec() != 0).then_some((place, found.modified()?)));
+                }
+            }
+        }
+        // Results change the time of the project's own folder, so its true time is unknown. As the newest, it has `make` do more.
+        times.extend(member.working_dir.clone().map(|folder| (folder, newest + Duration::from_nanos(1))));
+        give(member, times::TIMES_PATH, self.copies.file(&serde_json::to_vec(&times)?, 0o644)?)
     }
 
     fn stage(&self, source: &Path, heeds_git: bool, times: Times) -> io::Result<PathBuf> {

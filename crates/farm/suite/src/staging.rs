@@ -8,7 +8,7 @@ use crate::{
 };
 use lockstep_episode::{limits::MAX_FILES_BYTES, may_hold_credential, units::format_size};
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     ffi::OsStr,
     fs::{self, File, Permissions},
     io::{self, Write},
@@ -70,9 +70,10 @@ pub fn stage_in_order(
     left_out: &dyn Fn(&Path) -> HashSet<PathBuf>,
     cache: &Cache,
 ) -> io::Result<InOrder> {
-    let lists = sources.iter().map(|(source, heeds_git)| list(source, *heeds_git, left_out(source)));
+    let lists = sources.iter().map(|(source, heeds_git)| Listing::new(source, *heeds_git, left_out(source)));
     let (lists, mut times, mut newest) = (lists.collect::<io::Result<Vec<_>>>()?, BTreeSet::new(), fixed_time());
-    for path in lists.iter().flatten() {
+    times.extend(lists.iter().flat_map(|listing| listing.folder_times.values()));
+    for path in lists.iter().flat_map(|listing| &listing.paths) {
         let found = path.symlink_metadata().map_err(about(path.display()))?;
         if found.is_file() {
             let time = found.modified()?;
@@ -84,26 +85,27 @@ pub fn stage_in_order(
     }
     let times = Vec::from_iter(times);
     let copies =
-        sources.iter().zip(&lists).map(|((source, _), paths)| copy(source, paths, Times::InOrder(&times), cache));
+        sources.iter().zip(&lists).map(|((source, _), listing)| copy(source, listing, Times::InOrder(&times), cache));
     let key = format!("mark-{}", blake3::hash(format!("{newest:?}").as_bytes()));
     let date_mark = cache.get(&key, |path| File::create_new(path)?.set_modified(newest))?;
     Ok(InOrder { copies: copies.collect::<io::Result<_>>()?, date_mark })
 }
 
 enum Entry {
-    Folder,
+    Folder(SystemTime),
     Link(PathBuf),
     File { contents: Vec<u8>, mode: u32, time: SystemTime },
 }
 
 impl Entry {
     /// Sockets, pipes and devices are none.
-    fn read(path: &Path, times: Times) -> io::Result<Option<Self>> {
+    fn read(path: &Path, listing: &Listing, times: Times) -> io::Result<Option<Self>> {
         let found = path.symlink_metadata()?;
         if found.is_symlink() {
             return Ok(Some(Self::Link(path.read_link()?)));
         } else if !found.is_file() {
-            return Ok(found.is_dir().then_some(Self::Folder));
+            let time = listing.folder_times.get(path).map_or(Ok(fixed_time()), |own| times.of(*own, b""))?;
+            return Ok(found.is_dir().then_some(Self::Folder(time)));
         }
         let contents = fs::read(path)?;
         let time = times.of(found.modified()?, &contents)?;
@@ -112,7 +114,7 @@ impl Entry {
 
     fn describe(&self) -> String {
         match self {
-            Self::Folder => "folder".into(),
+            Self::Folder(time) => format!("folder {time:?}"),
             Self::Link(target) => format!("link {target:?}"),
             Self::File { contents, mode, time } => format!("file {} {mode} {time:?}", blake3::hash(contents)),
         }
@@ -120,7 +122,7 @@ impl Entry {
 
     fn write(self, path: &Path) -> io::Result<()> {
         match self {
-            Self::Folder => fs::create_dir(path),
+            Self::Folder(_) => fs::create_dir(path),
             Self::Link(target) => symlink(target, path),
             Self::File { contents, mode, time } => {
                 let mut file = File::create_new(path)?;
@@ -167,6 +169,22 @@ pub fn list(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>) -> io::R
     Ok(Vec::from_iter(paths))
 }
 
+struct Listing {
+    paths: Vec<PathBuf>,
+    /// They are read once, since a file that is not copied can change them. A project's own folder has none: results go there.
+    folder_times: BTreeMap<PathBuf, SystemTime>,
+}
+
+impl Listing {
+    fn new(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>) -> io::Result<Self> {
+        let paths = list(source, heeds_git, left_out)?;
+        let dated = paths.iter().filter(|path| !heeds_git || *path != source).filter_map(|path| {
+            Some((path.clone(), path.symlink_metadata().ok().filter(fs::Metadata::is_dir)?.modified().ok()?))
+        });
+        Ok(Self { folder_times: dated.collect(), paths })
+    }
+}
+
 /// The copy is found by its contents, so it is never stale.
 pub fn stage(
     source: &Path,
@@ -175,14 +193,14 @@ pub fn stage(
     left_out: HashSet<PathBuf>,
     cache: &Cache,
 ) -> io::Result<PathBuf> {
-    copy(source, &list(source, heeds_git, left_out)?, times, cache)
+    copy(source, &Listing::new(source, heeds_git, left_out)?, times, cache)
 }
 
-fn copy(source: &Path, paths: &[PathBuf], times: Times, cache: &Cache) -> io::Result<PathBuf> {
+fn copy(source: &Path, listing: &Listing, times: Times, cache: &Cache) -> io::Result<PathBuf> {
     let visit = |each: &mut dyn FnMut(&Path, Entry) -> io::Result<()>| {
         let mut key = blake3::Hasher::new();
-        for path in paths {
-            let Some(entry) = Entry::read(path, times).map_err(about(path.display()))? else { continue };
+        for path in &listing.paths {
+            let Some(entry) = Entry::read(path, listing, times).map_err(about(path.display()))? else { continue };
             let below = path.strip_prefix(source).expect("the walk began there");
             writeln!(key, "{below:?} {}", entry.describe())?;
             each(below, entry)?;
@@ -191,7 +209,15 @@ fn copy(source: &Path, paths: &[PathBuf], times: Times, cache: &Cache) -> io::Re
     };
     let key = visit(&mut |_, _| Ok(()))?;
     cache.get(&key.to_hex(), |copy| {
-        let copied = visit(&mut |below, entry| entry.write(&PathBuf::from_iter(copy.iter().chain(below))))?;
+        let mut folders = Vec::new();
+        let copied = visit(&mut |below, entry| {
+            let path = PathBuf::from_iter(copy.iter().chain(below));
+            if let Entry::Folder(time) = entry {
+                folders.push((path.clone(), time));
+            }
+            entry.write(&path)
+        })?;
+        folders.into_iter().try_for_each(|(path, time)| File::open(path)?.set_modified(time))?;
         (copied == key).then_some(()).ok_or_else(changed).map_err(about(source.display()))
     })
 }

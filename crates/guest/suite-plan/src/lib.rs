@@ -3,6 +3,8 @@
 //! A result holds the program together with its plan, so [`Plan`] is no stored format. Later releases do read the
 //! [`Test`] at [`STARTED_PATH`] and hand it back in [`JOB_VARIABLE`], so the folder of the first has a version.
 
+pub mod times;
+
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

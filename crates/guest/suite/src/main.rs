@@ -44,6 +44,7 @@ fn run(words: Vec<String>) -> Result<i32> {
     let job = serde_json::from_str(&env::var(JOB_VARIABLE).context("only the member of a [test] table can run this")?)?;
     plan.versions.iter().try_for_each(|(program, version)| check_version(program, version))?;
     fs::create_dir_all(RESULTS_FOLDER)?;
+    lockstep_suite_plan::times::restore()?;
     ports::forward(&plan.ports)?;
     if plan.completes_setup {
         tell(&json!({ "antithesis_setup": { "status": "complete" } }))?;

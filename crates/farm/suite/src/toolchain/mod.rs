@@ -174,10 +174,11 @@ impl Toolchain<'_> {
         let sibling = path.with_file_name("python3");
         // pip writes a script of the shell where the path of the environment's Python is too long for a first line.
         let in_environment = sibling.with_file_name("../pyvenv.cfg").exists().then(|| sibling.display().to_string());
-        if let Some(name) = in_environment.or_else(|| interpreter(path))
-            && let Some(interpreter) = self.find(&name)
-        {
-            self.add(&name, &interpreter, false)?;
+        // If a link leads to the environment, the first line may have another name for that than `PATH` has.
+        let is_new = |name: &String| in_environment.is_none() || Path::new(name).parent() != path.parent();
+        let in_first_line = interpreter(path).filter(is_new);
+        for name in in_environment.into_iter().chain(in_first_line) {
+            self.find(&name).map_or(Ok(()), |interpreter| self.add(&name, &interpreter, false))?;
         }
         if self.has(path) || is_system(path) && !is_named {
             return Ok(());

@@ -45,7 +45,10 @@ pub async fn run(step: &Step) -> Result<()> {
             );
             Ok(())
         }
-        Action::Run(words) => programs::run(command(&words[0], &[], None).args(&words[1..])).await,
+        Action::Run(words) => {
+            lockstep_suite_plan::times::restore()?;
+            programs::run(command(&words[0], &[], None).args(&words[1..])).await
+        }
     }
 }
 
