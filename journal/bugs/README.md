@@ -52,6 +52,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [balancer-leaves-a-new-connection-hanging](balancer-leaves-a-new-connection-hanging.md) | `kubectl exec` can hang after a control plane is lost | open |
 | [bare-mount-point-with-the-home-on-it-is-a-new-farm](bare-mount-point-with-the-home-on-it-is-a-new-farm.md) | A bare mount point was a new farm if the home was on it, or by another name | mended |
 | [bare-wait-on-a-silent-only-host-takes-ten-minutes](bare-wait-on-a-silent-only-host-takes-ten-minutes.md) | A bare request heard of a stalled only host after ten minutes | mended |
+| [batch-counts-a-skipped-test-as-passed](batch-counts-a-skipped-test-as-passed.md) | A farm counts a skipped test as passed | open |
 | [batch-on-a-bare-mount-point-is-lost](batch-on-a-bare-mount-point-is-lost.md) | A batch that was accepted on a bare mount point was lost | mended |
 | [batch-reads-as-running-after-its-end-was-told](batch-reads-as-running-after-its-end-was-told.md) | A batch could read as it was before a commit that its caller had already heard of | mended |
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
@@ -494,7 +495,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [inotify-misses-a-write-that-keeps-its-time](inotify-misses-a-write-that-keeps-its-time.md) | `inotify` missed a write that kept its time | mended |
 | [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | mended |
 | [aimed-fault-that-meets-no-request-counts-as-tried](aimed-fault-that-meets-no-request-counts-as-tried.md) | A sweep passed though one kind of its aimed faults had never acted | mended |
-| [make-does-not-see-a-folders-time](make-does-not-see-a-folders-time.md) | `make` does not see a folder's time | open |
+| [make-does-not-see-a-folders-time](make-does-not-see-a-folders-time.md) | `make` in a member does not see a folder's time | open |
+| [make-in-a-test-did-not-see-a-folders-time](make-in-a-test-did-not-see-a-folders-time.md) | `make` in a test did not see a folder's time | mended |
 | [make-kept-a-stale-file-in-a-step](make-kept-a-stale-file-in-a-step.md) | An install step's `make` kept a stale file | mended |
 | [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | mended |
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
@@ -696,6 +698,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [old-store-that-took-work-after-a-move-serves-on](old-store-that-took-work-after-a-move-serves-on.md) | A moved farm's old store serves on once it has taken work | mended |
 | [older-of-two-archives-runs-silently](older-of-two-archives-runs-silently.md) | The older of two archives of one name ran with no word | mended |
 | [on-failure-count-outlasts-a-boot](on-failure-count-outlasts-a-boot.md) | The count of `on-failure:N` outlasted a boot | mended |
+| [onbuild-of-a-base-image-was-not-compared](onbuild-of-a-base-image-was-not-compared.md) | A build did not compare the files that its base image's `ONBUILD` copies | mended |
 | [once-restored-farm-fails-a-move-at-a-change-of-leader](once-restored-farm-fails-a-move-at-a-change-of-leader.md) | A farm that was once restored fails a move at a change of leader | mended |
 | [once-restored-farm-loses-a-hold-at-a-change-of-leader](once-restored-farm-loses-a-hold-at-a-change-of-leader.md) | A farm that was once restored loses a hold at a change of leader | mended |
 | [one-503-ends-a-pull](one-503-ends-a-pull.md) | One 503 from a registry ended a pull | mended |
@@ -892,6 +895,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [record-is-refused-as-its-cluster-ends](record-is-refused-as-its-cluster-ends.md) | `GET /record` was refused as its cluster ended | mended |
 | [recordings-of-one-cluster-at-once-failed](recordings-of-one-cluster-at-once-failed.md) | Recordings and saves of one cluster failed if they were asked for at once | mended |
+| [recovery-action-that-hangs-passes](recovery-action-that-hangs-passes.md) | A run passed though its recovery action never ended | mended |
 | [recovery-is-judged-amid-a-drivers-faults](recovery-is-judged-amid-a-drivers-faults.md) | A recovery is judged amid a driver's faults | mended |
 | [redis-crashes-and-long-messages-are-one-cause](redis-crashes-and-long-messages-are-one-cause.md) | Crashes of Redis, and messages of several lines, were one cause | mended |
 | [refused-cancel-still-takes-its-episodes](refused-cancel-still-takes-its-episodes.md) | A refused cancel still took its episodes | mended |
@@ -1216,6 +1220,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | open |
 | [splice-duplicates-and-drops-pipe-data](splice-duplicates-and-drops-pipe-data.md) | `splice` repeated and dropped a pipe's bytes | mended |
 | [spread-cluster-fails-though-its-leaving-part-fits](spread-cluster-fails-though-its-leaving-part-fits.md) | A spread cluster failed though its leaving part fitted | mended |
+| [spread-cluster-stopped-with-no-leader-loses-results](spread-cluster-stopped-with-no-leader-loses-results.md) | A spread cluster that was stopped with no leader lost its `results` | mended |
 | [spread-cluster-stopped-with-no-leader-loses-results-silently](spread-cluster-stopped-with-no-leader-loses-results-silently.md) | A spread cluster that was stopped with no leader lost its `results`, and did not say so | mended |
 | [spread-episode-refused-before-every-host-was-asked](spread-episode-refused-before-every-host-was-asked.md) | A spread episode was bad input before every host was asked | mended |
 | [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
@@ -1383,6 +1388,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [verdict-service-passes-though-a-service-never-started](verdict-service-passes-though-a-service-never-started.md) | A verdict passed though another member had never started | mended |
 | [verdicts-end-before-their-batch-does](verdicts-end-before-their-batch-does.md) | A stream of verdicts ended while its batch still read as running | mended |
 | [vfork-child-enlarges-its-parents-stack](vfork-child-enlarges-its-parents-stack.md) | A `vfork` child's raised stack limit stayed with its parent | mended |
+| [virtual-environment-behind-a-link-did-not-run](virtual-environment-behind-a-link-did-not-run.md) | A virtual environment behind a link did not run | mended |
 | [voidstar-placeholder-installed-later-swallows-assertions](voidstar-placeholder-installed-later-swallows-assertions.md) | A placeholder library that came after the boot swallowed assertions | mended |
 | [volume-at-etc-breaks-names](volume-at-etc-breaks-names.md) | A volume at `/etc` left a service without names | mended |
 | [volume-at-var-breaks-later-mounts](volume-at-var-breaks-later-mounts.md) | A mount at `/var` or `/var/lib` kept later volumes from being mounted | mended |

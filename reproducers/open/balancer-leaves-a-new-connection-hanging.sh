@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: For about 12 s after one of several control planes is lost, HAProxy can leave a new connection open with no answer, so a `kubectl exec` can hang.
+# Known issue: For about 12 s after one of several Kubernetes control planes is lost, a new `kubectl exec` can hang until the episode's time limit.
 # CONTROL=1 leaves the trigger out. Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 command -v "$LOCKSTEP_BIN" > /dev/null || { echo "it needs LOCKSTEP_BIN"; exit 2; }

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Known issue: A lock that a working thread takes only around a call or a clock reading looks held most of the time, so other threads wait tens of milliseconds for it.
+# Known issue: If a busy thread takes a lock only around a system call or a clock reading, other threads can wait tens of milliseconds for that lock.
 # Needs luck: the longest wait is often near its bound, by the seed and the host's speed.
 # Expects (B9): a worker computes for about 100 us with no lock, and then locks, reads the clock and unlocks. It has the lock for 0.05% of the time.
 # Another thread must get that lock 20 times, each within 20 ms: with trylock on one CPU (the default), and as a spin lock on two.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: Under the TAP reporter of `node --test`, errors that differ only in their `cause` are one failure, since it prints none. `--test-reporter=spec` does.
+# Known issue: With the TAP reporter of `node --test`, errors that differ only in their `cause` are grouped as one failure.
 # CONTROL=1 uses that reporter.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER LOCKSTEP_TOKEN; T=$(mktemp -d); cd "$T" || exit 2; trap 'cd /; rm -rf "$T"' EXIT

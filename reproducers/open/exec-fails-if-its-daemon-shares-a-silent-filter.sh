@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: `exec` fails if its command and a daemon that it starts both write to a filter that prints nothing, such as `logger` or `grep`.
+# Known issue: `lockstep exec` reports an error if its command and a daemon that the command starts both write to a filter that prints nothing, such as `logger` or `grep`.
 # CONTROL=1 leaves the trigger out. Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 command -v "$LOCKSTEP_BIN" > /dev/null || { echo "it needs LOCKSTEP_BIN"; exit 2; }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: Reads and writes of cached files take about as long as on Linux's tmpfs, which is up to 4 times as long as on a recent ext4.
+# Known issue: Reading or writing a cached file can take up to four times as long as on a recent ext4 file system.
 # Needs luck: it compares with this machine's own file system, and shows only if that is quick.
 # Expects: a verdict is one that a Linux machine could give (B9); the aim for charged time is Linux's own, within a quarter. A loop
 # rewrites and reads the first 256 KiB of a cached file. Its best time by a guest's clock must be under 1.5 times its best on this

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: With free computing, a loop that waits for another thread, makes no call and never repeats its state is stopped where the host has got to after 5 s. So one seed and date can give two digests, with a notice.
+# Known issue: With `computing = "free"`, two runs with the same seed and date can differ if a thread counts in a loop while it waits for another thread.
 # Expects: with free computing, the same seed and date give the same digest. A thread counts until another sets a flag, and prints the count.
 # CONTROL=1 does not count.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.

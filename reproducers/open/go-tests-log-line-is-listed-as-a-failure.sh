@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A Go test's own `t.Log` line is listed as a failure if one of its subtests fails, unless `go test -json` marks its errors.
+# Known issue: If a subtest of a Go test fails, a line that the parent test printed with `t.Log` is listed as a second failure.
 # CONTROL=1 leaves the line out.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER LOCKSTEP_TOKEN; T=$(mktemp -d); cd "$T" || exit 2; trap 'cd /; rm -rf "$T"' EXIT

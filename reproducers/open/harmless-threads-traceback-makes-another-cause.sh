@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: One bug is two causes if a thread prints a harmless traceback just before it in only some runs.
+# Known issue: One bug is listed as two causes if, in only some of the runs, another thread prints a harmless traceback just before the failure.
 # CONTROL=1 has the thread do so in both.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER LOCKSTEP_TOKEN; T=$(mktemp -d); cd "$T" || exit 2; trap 'cd /; rm -rf "$T"' EXIT

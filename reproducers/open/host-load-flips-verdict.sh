@@ -1,5 +1,5 @@
 #!/bin/sh
-# Known issue: On a crowded machine the same work reads up to twice as long, and can miss its deadlines.
+# Known issue: When other programs load the host, the same work takes up to twice as long on a member's clock, and can miss its deadline.
 # Needs luck: it shows only if the machine was quiet for the first measurement, and its caches are shared with the load.
 # Other programs on the host's core are charged to the guest's clock, so the verdict depends on host load.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A program sees patched calls if it checks only the code near them, or if they are in the first pages of a large program, as Go's are.
+# Known issue: A program that takes a checksum of its own machine code can find that the code has changed.
 # Expects: unmodified programs behave as on Linux (G1, B9). A static program takes a checksum of one function, makes 1,000 calls of
 # it, and checks the sum again, as a test for hooks does. The guest kernel has rewritten the busy call site meanwhile.
 # CONTROL=1 makes one call.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: If one service mounts a folder and another mounts any path in it, a power loss takes no unflushed write anywhere in that folder, and the run is `incomplete`.
+# Known issue: If one Compose service mounts a folder and another service mounts any path inside it, a power loss keeps all unflushed writes in that folder, and the run is `incomplete`.
 # CONTROL=1 keeps the other's file beside the folder.
 # Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac

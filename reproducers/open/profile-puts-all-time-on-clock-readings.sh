@@ -1,5 +1,5 @@
 #!/bin/sh
-# Known issue: A loop that often reads the clock gets every `SIGPROF` at a reading, so a profile misses its other code, and Go's `TestTimeVDSO` fails.
+# Known issue: If a loop reads the clock often, a CPU profile attributes all of the loop's time to those clock readings.
 # The loop computes for about 1 us between readings. A tenth of its 100 samples must be in its own code. CONTROL=1 leaves the readings out.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; rm -rf "$work"' EXIT

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: `rdrand` spoils a replay with no word in the report if a large program with AES code has read up to its page and stopped there, after that page had run.
+# Known issue: A run cannot be replayed, and its report does not say so, if a program executes `rdrand` after it has read its own code up to that instruction's page.
 # Expects: a run replays exactly, or its report says why not. CONTROL=1 checks once, upwards.
 # Exits 1 if the bug shows, 0 if not, and 2 if it could not run.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: `rdrand` or its like spoils a replay, and the report does not say so, if it is in code that no search can find: a function with neither unwinding table nor symbol, or generated code that is erased again from a page whose stores are not watched, as after a process's first 100 rewrites.
+# Known issue: A run that executes `rdrand` cannot be replayed, and its report does not say so if Lockstep cannot find that instruction.
 # Expects: a run replays exactly, or its report says why not (B10). A program generates code, rewrites and runs it 2,100 times, replaces it with
 # code that takes a number from `rdrand` without asking `cpuid`, and erases that. Any of these would do: the replay is exact, the
 # report says that it cannot be replayed, or the program gets SIGILL as on a CPU without that instruction.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: `retry` says `fixed` of a bug that has moved, with no line of output, if it is open too briefly for the times that it tries, or at the run's very start or end, where it looks like a set-up or a last check. It prints the widest gap that it left untried, and the times that it excused.
+# Known issue: `lockstep retry` can report `fixed` when your change has only moved the bug to another moment of the run.
 # A restart tears a file for 40 ms from 64.98 s in the old program, and from 100.98 s in the new. CONTROL=1 prints a line as that begins.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER LOCKSTEP_TOKEN; T=$(mktemp -d); cd "$T" || exit 2; trap 'cd /; rm -rf "$T"' EXIT

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A token that is revoked in a trial on a controller's machine is also revoked in the real farm: at its next start if the trial was a plain copy of the store, and otherwise at its next restore.
+# Known issue: If you run a copy of a farm on a machine that runs one of the real farm's controllers, a token that you revoke in the copy is also revoked in the real farm.
 # CONTROL=1 leaves the revocations out.
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
 from nodes import *

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A job of up to about 1 ms that follows a sleep can read half as long as on Linux, as in Python or Java, so it can beat a deadline that it misses there.
+# Known issue: A job of up to about 1 ms that follows a sleep can take half as long as on Linux, so it can meet a deadline that it would miss there.
 # Needs luck: it compares with this machine's Linux, whose own times vary as much with its CPU and its load.
 # Expects: a verdict is one that a Linux machine could give (B9); the aim for charged time is Linux's own, within a quarter. A Python
 # job of some 100 us follows 300 sleeps of 1 ms, and ends in a write. In the median of nine pairs, a guest must read at least three

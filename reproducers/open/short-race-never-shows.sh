@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A race with no call in its window is far rarer than on Linux, so a run can pass that would fail there.
+# Known issue: A race between threads is far rarer than on Linux if there is no system call inside the race's window.
 # Needs luck: it compares with this machine's Linux, where the race is rare too unless two cores are idle.
 # Expects: what often happens on Linux happens here too (B9). On two CPUs, two threads wake for the same job, check that it is
 # unclaimed, compute for some 30 us and claim it, 3,000 times. On Linux some jobs are done twice in every run. Here a tenth as many

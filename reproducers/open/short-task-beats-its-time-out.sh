@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A task of a few milliseconds can beat a shorter time-out if it is its thread's first in a while, or if its process is interrupted all the time.
+# Known issue: A task that computes for a few milliseconds can finish before a shorter time-out fires.
 # Needs luck: only some tasks are early, by the seed and the host's speed.
 # Expects: work does not finish before a time-out that it would lose to on Linux (B9, T12). A worker runs 30 tasks. Each computes
 # for about 3 ms, and has a time-out of 0.5 ms. The worker makes 40 calls before each. On Linux nearly every task times out.

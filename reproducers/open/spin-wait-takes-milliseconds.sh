@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A spin-wait whose long back-off counts in memory, or does more than pause and count, takes milliseconds for each hand-over.
+# Known issue: Two threads that hand work to each other by spinning can need milliseconds for each hand-over.
 # Needs luck: the time of a hand-over depends on the host's tick and speed, and can be near its bound.
 # Expects: a verdict is one that a Linux machine could give (B9, T14). On four CPUs, two threads hand a turn to and fro 4,000 times
 # by spinning on a flag with 1,000 `pause`s between polls, and have 5 s for it. Linux needs milliseconds.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: Spread clusters can pause for over 1 ms at p99 if a hypervisor takes over a few percent of their cores' time, or on crowded cores if they are from `start` or their agents have no real-time priority.
+# Known issue: When a cluster is spread over several hosts, the pause for skipping idle time can exceed 1 ms at the 99th percentile.
 # Needs luck: it shows only while a hypervisor takes the cores away.
 # Expects: each pause stays under 1 ms at p99 while clusters share the hosts (B6). Sixty clusters of eight members, each spread over
 # four agents on loopback, run as the farm admits them. Each member sends a heartbeat to the next every 0.1 to 0.2 s. The median of

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: `get_random()` is the same in every branch for a static program without glibc, as with musl or Go without cgo.
+# Known issue: The Antithesis SDK's `get_random()` returns the same numbers in every branch of a fork if the program is statically linked without glibc.
 # Expects: Antithesis's SDK works unchanged, and "`get_random()` differs between branches" (C14). A Rust program draws once before
 # the fork and once after it. It is linked statically, and loses the note that names glibc, so that it is treated as one with
 # musl is. It does not get libvoidstar.so, and four branches then make the same choice.

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Known issue: With several `cpus`, work under one lock is charged side by side unless that is a spin lock, a semaphore or a mutex of C, C++ or Rust, so it can beat a deadline that it misses on Linux. So are turns of 25 µs or less under a spin lock that each end in a clock reading.
+# Known issue: On a member with several `cpus`, threads that take turns holding one lock can finish as quickly as if they had worked in parallel.
 # Expects (B9): four threads that each do the same work while holding one lock, made of a flag and a condition, take four times as long as one thread.
 # Each job is about 100 us, and is followed by a clock reading. CONTROL=1 moves that reading inside the lock.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
