@@ -4,7 +4,13 @@
 mod static_program;
 
 fn main() {
-    for source in ["../../guest/netpol", "../../guest/node", "../../guest/node-plan", "../../guest/stand-ins"] {
+    for source in [
+        "../../guest/netpol",
+        "../../guest/node",
+        "../../guest/node-plan",
+        "../../guest/stand-ins",
+        "../../guest/suite-plan",
+    ] {
         println!("cargo::rerun-if-changed={source}");
     }
     static_program::build("lockstep-node");
