@@ -10,7 +10,7 @@ or [a fixture was stopping things](bugs/teardown-inside-a-hold-is-judged-despite
 
 ## The rule
 
-A run ends at its verdict, and is no pass if a service is looping then. [The manual](../docs/reference/compose.md#crash-loops) has the numbers. `services/crash_loop.rs` is a pure function of runs and faults,
+A run ends at its verdict, and is no pass if a service is looping then. [The manual](../docs/reference/outcomes.md#crash-loops) has the numbers. `services/crash_loop.rs` is a pure function of runs and faults,
 with a table and 10,000 drawn timelines: no steady loop is sound, and no service fails for errors that came under faults.
 
 The cost is that a client which keeps exiting beside a server that was left down needs `may_crash`. It makes the same run as a real loop beside an unrelated fault, so only the user can say which it is.

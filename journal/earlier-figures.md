@@ -71,7 +71,7 @@ loses 9 to 17% (`computing.py`). [Splits](../docs/internals/time.md#short-bursts
 
 ## Booting once
 
-Episodes that share a prefix start from [a kept trunk](../docs/how-to/fork.md#kept-trunks). These gains are apart from those above, and need such a prefix.
+Episodes that share a prefix start from [a kept trunk](../docs/how-to/fork.md#cached-base-runs). These gains are apart from those above, and need such a prefix.
 
 **After an edit of its driver,** the kubeadm episode, with its `date` set, takes 19 s on a farm that stays up, where its first run took 129 s. With a driver that exits at once, the whole
 command takes 0.43 s (0.38 to 0.48 in five edits), so the driver starts sooner than that. Both were on the large VM under load.

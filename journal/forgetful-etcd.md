@@ -1,5 +1,7 @@
 # When etcd forgets
 
+**Replaced** by [the object store as the only truth](one-truth.md). A farm no longer has etcd.
+
 ## The problem
 
 The [outside check](independent-check.md) restarted one of three etcd members on an empty disk. It voted for a member that was behind, etcd went

@@ -1,5 +1,7 @@
 # Knocking at an agent's address
 
+**Partly replaced:** the leader still knocks, but [a cluster's patience](patience.md) now decides when it fails.
+
 ## The problem
 
 The leader judged a host by its link alone. A proxy that [closed the link](bugs/proxy-that-closes-a-link-gets-its-host-fenced.md) looked like a killed agent, and one that

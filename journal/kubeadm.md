@@ -1,5 +1,7 @@
 # The kubeadm example
 
+**Replaced** by [the Kubernetes table](kubernetes-table.md), when the examples [left these scripts](leaving-the-shell-cluster.md).
+
 ## One way to start a node
 
 The example had its own node: a kubelet with a hand-written configuration, beside a control plane of plain processes. It could run no stock chart.

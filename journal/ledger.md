@@ -4,7 +4,7 @@
 Two rounds had mended such cases one by one, and models then found over a dozen more. That count is how we knew that the default was wrong, and not the cases.
 
 **Design.** A fault must name its `Effect` as it comes due, in a match that the compiler checks. Anything but `Acted` is a debt until evidence meets it, or a `Waiver` holds.
-Starts, forks, tests and recoveries are debts too. [The manual](../docs/reference/episodes.md#what-a-run-owes) has the list. A debt is a claim on the time of the verdict, as failures already were, so evidence that comes after the verdict meets nothing, on any placement.
+Starts, forks, tests and recoveries are debts too. [The manual](../docs/reference/outcomes.md#what-a-pass-requires) has the list. A debt is a claim on the time of the verdict, as failures already were, so evidence that comes after the verdict meets nothing, on any placement.
 
 None of the options below was built or measured. They were argued.
 

@@ -1,5 +1,7 @@
 # What a member gets when its core is overloaded
 
+**Replaced** by [the time model](time-model.md), in which each member has its own clock.
+
 **Problem.** A cluster's members share one core. To keep timers on time, a turn may take the clock only 50 µs past another member's
 timer or packet. A freshly woken member may then finish its burst with the clock held, but one that had already been cut short could not.
 

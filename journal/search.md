@@ -78,7 +78,7 @@ silence follows, since they announce a task, and lines at which the state's own 
 draws blindly from `fork_at`. Those share a boot among 48 branches. If the state drew numbers, every second job adds no fault, and forks
 just after the sign, or just before the draw that led to its edge.
 
-A replay seldom starts from the boot. Each agent [keeps trunks](../docs/how-to/fork.md#kept-trunks) along the recordings that it has followed, just before their first fork and
+A replay seldom starts from the boot. Each agent [keeps trunks](../docs/how-to/fork.md#cached-base-runs) along the recordings that it has followed, just before their first fork and
 where jobs left them, and starts from the latest that has the job's past. The tries of a shrink and the runs of a retry do the same.
 
 One kind of sign is an edge of an instrumented program, first hit or hit more often than ever, up to 128 times. Of a run's new ones, 12 of each stand for the rest.
