@@ -7,8 +7,8 @@ today, and [the performance page](../docs/reference/performance.md) has the curr
 - Start with [the reading list](#reading-list).
 - To learn about one part, see [the design notes by topic](#design-notes-by-topic).
 - To find a bug, see [the index of bugs](bugs/README.md), which gives each an area and a severity.
-- [Measurements](#measurements-and-checks), [second readings of tests](#second-readings-of-changed-tests) and
-  [superseded designs](#superseded-designs) are listed last.
+- Last come [measurements](#measurements-and-checks), [second readings of tests](#second-readings-of-changed-tests) and
+  [superseded designs](#superseded-designs).
 
 ## Reading list
 
