@@ -179,6 +179,19 @@ fn a_recovery_action_that_is_still_running_at_the_verdict_is_no_pass() {
 }
 
 #[test]
+fn a_sweep_is_no_pass_if_one_of_the_members_own_actions_never_ends_well() {
+    let db = "[[member]]\nname = 'db'\ncommand = ['sleep', '99']
+        actions.good = { run = ['true'], undo = ['true'] }
+        actions.stuck = { run = ['sleep', '99'] }
+        actions.hangs = { run = ['true'], undo = ['sleep', '99'] }
+        actions.fails = { run = ['true'], undo = ['false'] }
+        [[sweep]]\ncount = 24\nfaults = 1\ngap = ['1s', '2s']\nlasting = ['1s', '2s']\nmembers = ['db']\nactions = ['run']";
+    let ran = Scratch::new().run(&format!("seed = 1\nfork_at = '1s'\n{}{db}", judge(9)), &[]).exits(1);
+    let said = ran.stdout + &ran.stderr;
+    assert!(said.contains("no random `run fails` or `run hangs` or `run stuck` acted"), "{said}");
+}
+
+#[test]
 fn a_sweep_is_no_pass_if_its_aimed_faults_of_one_kind_find_targets_but_never_a_request() {
     let sweep = "[[sweep]]\ncount = 12\nfaults = 1\ngap = ['1s', '2s']\nlasting = ['1s', '2s']\npick = 'asked'
         members = ['db1']\nactions = ['freeze', 'slow_lookup']";

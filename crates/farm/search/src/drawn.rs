@@ -4,7 +4,7 @@
 use crate::{Reach, run::met};
 use lockstep_api::{DrawnFaults, word};
 use lockstep_episode::{Action, Disk, Episode, Fault, Partition, SweepAction};
-use lockstep_record::{Record, UnmetNeed};
+use lockstep_record::{Outcome, Record, UnmetNeed};
 
 /// Adds a run's random faults, by their kind and their process, path or port.
 pub fn note<'a>(
@@ -25,6 +25,10 @@ pub fn note<'a>(
             }
             Action::Disk(Disk { path: Some(path), .. }) => (format!("{} {path}", word(kind)), true),
             Action::Partition(_) | Action::Link(_) => (word(kind), !met_no_packet(fault, episode, record)),
+            // A record does not say whose `run` or `undo` never ended, so only a run that missed nothing has tested one.
+            Action::Aimed(aimed) if kind == SweepAction::Run => {
+                (format!("{} {}", word(kind), aimed.title()), record.outcome != Some(Outcome::Untried))
+            }
             Action::Aimed(aimed) if !aimed.is_by_chance_alone() => (format!("{} {}", word(kind), aimed.title()), true),
             _ => (word(kind), true),
         };
