@@ -1,7 +1,8 @@
 # Figures of earlier builds
 
 This was the performance page at 159198b6, when it had grown to figures from a dozen builds. [The last table](#which-builds) has each one's commit.
-[The page](../docs/reference/performance.md) now has one set, from one commit.
+[The page](../docs/reference/performance.md) has only the current release's figures. Those that it had between then and 0ff946fc are in two other notes:
+[the suite, single episodes, forks and commands](cost-of-the-ledger-and-the-guards.md#the-whole-suite-at-d00713dd), and [farms of 6 and 20 hosts](many-machines.md).
 
 Figures are for release builds, on cloud VMs with AMD EPYC processors: *the large VM* has 32 vCPUs, and *the small VMs* have 8. Their speeds drift
 by up to a factor of two. [The suite](#a-suite-from-cold) and [the first table for one core](#one-core) are the latest. Unless [the last table](#which-builds) says otherwise, **every other figure is from before
