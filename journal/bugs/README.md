@@ -15,7 +15,7 @@ has the severity of the worst one. A severity says what went wrong, and not how 
 | severity | meaning |
 |---|---|
 | loss | Something was destroyed that Lockstep should have kept: confirmed work, results, output, a live cluster or a user's file. A breach of security counts too. |
-| false pass | A run, a test or a command reported success, or could, where it should have reported a failure. |
+| false pass | A run, a test or a check passed, or could pass, when it should not have. |
 | wrong answer | A false failure, a missing verdict, a replay that differed, or any other wrong result. That includes a guest that behaved unlike Linux, or took a different time on its own clock. |
 | hang | Something never ended, or a farm stopped serving some of its work. |
 | slow | Real time, memory or another resource was wasted. |
@@ -96,7 +96,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [crash-of-a-member-that-has-not-started-passes](crash-of-a-member-that-has-not-started-passes.md) | A crash of a member that had not started passed | verdicts | false pass | fixed |
 | [disk-fault-that-hits-only-write-back-did-nothing](disk-fault-that-hits-only-write-back-did-nothing.md) | A write-back was credited to the wrong `disk` fault | verdicts | false pass | fixed |
 | [disk-fault-with-two-keys-passes-unmet](disk-fault-with-two-keys-passes-unmet.md) | A disk fault passed with one of its keys unmet | verdicts | false pass | fixed |
+| [drawn-kill-cuts-short-the-files-reboot](drawn-kill-cuts-short-the-files-reboot.md) | A drawn `kill` cut the file's `reboot` short | verdicts | false pass | fixed |
 | [drawn-reboot-that-did-nothing-counts-as-passed](drawn-reboot-that-did-nothing-counts-as-passed.md) | A drawn `reboot` that did nothing counted as passed | verdicts | false pass | fixed |
+| [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | verdicts | false pass | fixed |
 | [driver-that-a-term-kills-beside-a-survivor-passes](driver-that-a-term-kills-beside-a-survivor-passes.md) | A driver that a `TERM` kills beside a survivor passes | verdicts | false pass | fixed |
 | [driver-that-dies-of-a-term-before-tee-passes](driver-that-dies-of-a-term-before-tee-passes.md) | A driver that died of a fault's `TERM` before `\| tee` passed | verdicts | false pass | fixed |
 | [driver-that-dies-of-a-term-under-wait-passes](driver-that-dies-of-a-term-under-wait-passes.md) | Drivers that a `TERM` killed under `wait` passed | verdicts | false pass | fixed |
@@ -132,12 +134,14 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [run-branch-passes-a-fault-that-never-acted](run-branch-passes-a-fault-that-never-acted.md) | `run --branch` passed a branch whose drawn fault never acted | verdicts | false pass | fixed |
 | [search-misses-a-crash-loop-beside-a-verdict-service](search-misses-a-crash-loop-beside-a-verdict-service.md) | A search misses a crash loop beside a verdict service | verdicts | false pass | fixed |
 | [second-name-server-counts-as-a-stale-answer](second-name-server-counts-as-a-stale-answer.md) | Two name servers that disagreed counted as a stale answer | verdicts | false pass | fixed |
+| [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | verdicts | false pass | fixed |
 | [shutdown-fault-that-does-nothing-in-a-programs-own-passes](shutdown-fault-that-does-nothing-in-a-programs-own-passes.md) | A `shutdown` fault lost its `grace` during a program's own `poweroff` | verdicts | false pass | fixed |
 | [signal-to-a-check-in-another-member-passes](signal-to-a-check-in-another-member-passes.md) | A signal to a check in another member passes | verdicts | false pass | fixed |
 | [slow-crash-loop-passes-beside-a-standing-fault](slow-crash-loop-passes-beside-a-standing-fault.md) | A slow crash loop passes beside a standing fault | verdicts | false pass | fixed |
 | [slow-or-cut-short-crash-loop-passes](slow-or-cut-short-crash-loop-passes.md) | A crash loop that is slow or cut short passes | verdicts | false pass | fixed |
 | [start-after-the-verdict-pays-a-members-debt](start-after-the-verdict-pays-a-members-debt.md) | A start after the verdict paid a member's debt | verdicts | false pass | fixed |
 | [started-cluster-passes-though-a-freeze-kept-a-member-from-running](started-cluster-passes-though-a-freeze-kept-a-member-from-running.md) | A started cluster passed though a freeze had kept a member from running | verdicts | false pass | fixed |
+| [sweep-undoing-erases-standing-latency](sweep-undoing-erases-standing-latency.md) | Undoing a drawn fault erased the file's own latency, disk, throttle or partition | verdicts | false pass | fixed |
 | [verdict-ignores-exit-just-before-limit-or-kill](verdict-ignores-exit-just-before-limit-or-kill.md) | An exit just before `limit` or a fault got the wrong outcome | verdicts | false pass | fixed |
 | [verdict-service-passes-though-a-service-never-started](verdict-service-passes-though-a-service-never-started.md) | A verdict passed though another member had never started | verdicts | false pass | fixed |
 | [branchs-reboot-does-not-keep-its-trunk-going](branchs-reboot-does-not-keep-its-trunk-going.md) | A branch's `reboot` did not keep its trunk going | verdicts | wrong answer | fixed |
@@ -145,10 +149,8 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [check-after-a-killed-writer-in-a-pipeline-is-incomplete](check-after-a-killed-writer-in-a-pipeline-is-incomplete.md) | A check after a killed writer in a pipeline is `incomplete` | verdicts | wrong answer | fixed |
 | [client-of-a-signalled-service-is-a-crash-loop](client-of-a-signalled-service-is-a-crash-loop.md) | The client of a service that a signal had ended was taken for a crash loop | verdicts | wrong answer | fixed |
 | [drawn-crash-is-never-undone-after-a-watchdog](drawn-crash-is-never-undone-after-a-watchdog.md) | A drawn `crash` was never undone after a watchdog | verdicts | wrong answer | fixed |
-| [drawn-kill-cuts-short-the-files-reboot](drawn-kill-cuts-short-the-files-reboot.md) | A drawn `kill` cut the file's `reboot` short | verdicts | wrong answer | fixed |
 | [drawn-kill-makes-a-drivers-shutdown-fail-the-sweep](drawn-kill-makes-a-drivers-shutdown-fail-the-sweep.md) | A drawn kill made a driver's `shutdown` fail a sound sweep | verdicts | wrong answer | fixed |
 | [drawn-loop-of-a-service-that-needs-the-tests-fails](drawn-loop-of-a-service-that-needs-the-tests-fails.md) | A drawn loop of a service that needs the tests fails | verdicts | wrong answer | fixed |
-| [drawn-restart-boots-a-member-that-the-driver-killed](drawn-restart-boots-a-member-that-the-driver-killed.md) | A drawn `restart` booted a member that the driver had killed | verdicts | wrong answer | fixed |
 | [drawn-stop-is-never-undone-after-a-drivers-cont](drawn-stop-is-never-undone-after-a-drivers-cont.md) | A drawn `STOP` was never undone after a driver's own `CONT` | verdicts | wrong answer | fixed |
 | [drawn-undoing-ends-a-guests-stop](drawn-undoing-ends-a-guests-stop.md) | The undoing of a drawn stop ended a guest's own | verdicts | wrong answer | fixed |
 | [fault-line-cut-after-a-value-is-another-fault](fault-line-cut-after-a-value-is-another-fault.md) | A fault line that stdio cuts after a value was obeyed as another fault | verdicts | wrong answer | fixed |
@@ -165,11 +167,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | verdicts | wrong answer | fixed |
 | [run-past-its-verdict-fails-a-sound-system](run-past-its-verdict-fails-a-sound-system.md) | A run that went past its verdict failed a sound system | verdicts | wrong answer | fixed |
 | [scripts-shutdown-on-hup-is-incomplete](scripts-shutdown-on-hup-is-incomplete.md) | A script's shutdown on `HUP` was `incomplete` | verdicts | wrong answer | fixed |
-| [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | verdicts | wrong answer | fixed |
 | [service-that-needs-the-tests-fails-after-their-pass](service-that-needs-the-tests-fails-after-their-pass.md) | A service that needs the tests fails the run after their pass | verdicts | wrong answer | fixed |
 | [signal-that-kills-a-test-command-fails-the-run](signal-that-kills-a-test-command-fails-the-run.md) | A signal that killed a test command failed the run | verdicts | wrong answer | fixed |
 | [sweep-takes-two-members-down-at-once](sweep-takes-two-members-down-at-once.md) | A sweep took two members down at once | verdicts | wrong answer | fixed |
-| [sweep-undoing-erases-standing-latency](sweep-undoing-erases-standing-latency.md) | Undoing a drawn fault erased the file's own latency, disk, throttle or partition | verdicts | wrong answer | fixed |
 | [table-name-takes-in-another-member](table-name-takes-in-another-member.md) | The table `db` took in a separate member `db3` | verdicts | wrong answer | fixed |
 | [verdict-near-limit-depends-on-placement](verdict-near-limit-depends-on-placement.md) | A verdict just before `limit` depended on the placement | verdicts | wrong answer | fixed |
 | [whole-fault-line-after-a-failed-probe-is-dropped](whole-fault-line-after-a-failed-probe-is-dropped.md) | A whole fault line was dropped after a failed probe | verdicts | wrong answer | fixed |
@@ -375,6 +375,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [kept-trunk-on-a-cleaned-root-folder-passes](kept-trunk-on-a-cleaned-root-folder-passes.md) | A kept trunk on a cleaned root folder goes on serving | replays | false pass | fixed |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | replays | false pass | fixed |
 | [paused-replay-hides-a-late-difference](paused-replay-hides-a-late-difference.md) | A paused replay hid a late difference | replays | false pass | fixed |
+| [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | replays | false pass | fixed |
 | [replay-passes-another-failure](replay-passes-another-failure.md) | A replay that broke another assertion counted as exact | replays | false pass | fixed |
 | [shared-boot-keeps-another-episodes-start-time](shared-boot-keeps-another-episodes-start-time.md) | Episodes that shared a boot were judged by the first one's `start` | replays | false pass | fixed |
 | [trunk-of-a-shorter-limit-hides-a-crash-loop](trunk-of-a-shorter-limit-hides-a-crash-loop.md) | A trunk from a shorter `limit` hid a crash loop | replays | false pass | fixed |
@@ -411,7 +412,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [replay-of-a-busy-loop-often-differs](replay-of-a-busy-loop-often-differs.md) | About one replay in ten of a plain C loop gave up before its place | replays | wrong answer | fixed |
 | [replay-of-a-passing-sweep-exits-1](replay-of-a-passing-sweep-exits-1.md) | The replay of a sweep that passed exited with 1 | replays | wrong answer | fixed |
 | [replay-of-an-episode-removed-as-it-starts-differs](replay-of-an-episode-removed-as-it-starts-differs.md) | The replay of an episode that was removed as it started differs | replays | wrong answer | fixed |
-| [replay-on-another-cpu-guesses-its-place](replay-on-another-cpu-guesses-its-place.md) | A replay on a CPU with other vector registers guessed its places, and did not say so | replays | wrong answer | fixed |
 | [replay-panics-beside-reserved-addresses](replay-panics-beside-reserved-addresses.md) | A replay panicked if its shadow lay in reserved addresses | replays | wrong answer | fixed |
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | replays | wrong answer | fixed |
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | replays | wrong answer | fixed |
@@ -436,6 +436,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | time | false pass | fixed |
 | [large-heap-beats-its-time-out](large-heap-beats-its-time-out.md) | With a large heap, a task beat its time-out | time | false pass | narrowed |
 | [race-window-with-no-counted-call-shows-less](race-window-with-no-counted-call-shows-less.md) | In a large program, a race window with no counted call may show less often | time | false pass | not changed |
 | [bound-threads-make-up-for-their-past](bound-threads-make-up-for-their-past.md) | Threads that were bound to a CPU made up for their past | time | wrong answer | fixed |
@@ -486,7 +487,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | time | hang | fixed |
 | [stepping-slows-every-warp](stepping-slows-every-warp.md) | Each `resume --until` left a stop on the schedule | time | slow | fixed |
 | [frequent-adjtimex-undoes-a-small-correction](frequent-adjtimex-undoes-a-small-correction.md) | Frequent calls of `adjtimex` undid a small correction | time | lesser | fixed |
-| [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | time | lesser | fixed |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | time | lesser | fixed |
 
 ## Guests' memory
@@ -598,6 +598,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [unix-datagram-sender-has-a-buffer-for-each-receiver](unix-datagram-sender-has-a-buffer-for-each-receiver.md) | A Unix datagram sender had a buffer for each receiver | network | false pass | fixed |
 | [busy-connection-jumps-to-stale-address-holder](busy-connection-jumps-to-stale-address-holder.md) | A healthy connection jumped to an address's old holder | network | wrong answer | fixed |
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | network | wrong answer | fixed |
 | [connection-stalls-when-address-moves-to-its-client](connection-stalls-when-address-moves-to-its-client.md) | A connection stalled when its address moved to or from its client | network | wrong answer | fixed |
@@ -627,7 +628,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [small-send-buffer-slows-a-writer](small-send-buffer-slows-a-writer.md) | A writer with a small `SO_SNDBUF` was up to 20 times slower than on Linux | network | wrong answer | fixed |
 | [sockets-differ-in-small-ways](sockets-differ-in-small-ways.md) | Sockets differed from Linux in five small ways | network | wrong answer | fixed |
 | [tcp-differs-after-shutdown](tcp-differs-after-shutdown.md) | TCP differed from Linux after `shutdown` | network | wrong answer | fixed |
-| [unix-datagram-sender-has-a-buffer-for-each-receiver](unix-datagram-sender-has-a-buffer-for-each-receiver.md) | A Unix datagram sender had a buffer for each receiver | network | wrong answer | fixed |
 | [unix-sockets-in-a-ring-never-close](unix-sockets-in-a-ring-never-close.md) | Unix sockets in a ring never closed | network | wrong answer | fixed |
 | [unread-empty-packet-resets-the-peer](unread-empty-packet-resets-the-peer.md) | One unread empty packet made a close reset its peer | network | wrong answer | fixed |
 | [waiting-unix-writer-gets-sigpipe](waiting-unix-writer-gets-sigpipe.md) | A writer that waited on a Unix stream got SIGPIPE | network | wrong answer | fixed |
@@ -644,13 +644,14 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | kernel | false pass | fixed |
 | [reboot-needs-force](reboot-needs-force.md) | `reboot` in a guest needed `-f` | kernel | false pass | fixed |
+| [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | kernel | false pass | fixed |
 | [cancelled-thread-skips-destructors](cancelled-thread-skips-destructors.md) | A cancelled thread skipped its destructors | kernel | wrong answer | fixed |
 | [closed-terminal-kills-leaders-children](closed-terminal-kills-leaders-children.md) | Closing a terminal killed a living leader's children | kernel | wrong answer | fixed |
 | [compare-of-own-code-sees-a-breakpoint](compare-of-own-code-sees-a-breakpoint.md) | A compare of a program's own code saw a breakpoint | kernel | wrong answer | fixed |
 | [copy-between-processes-fails-whole](copy-between-processes-fails-whole.md) | A copy between processes failed whole at a bad page | kernel | wrong answer | fixed |
 | [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | kernel | wrong answer | fixed |
-| [hang-up-gives-a-blocked-reader-eof](hang-up-gives-a-blocked-reader-eof.md) | A terminal's hang-up gave a blocked reader the end of its file | kernel | wrong answer | fixed |
 | [inheriting-mutex-is-not-handed-over](inheriting-mutex-is-not-handed-over.md) | A priority-inheriting mutex was not handed over | kernel | wrong answer | fixed |
 | [killed-child-is-reported-as-stopped](killed-child-is-reported-as-stopped.md) | A child that had just been killed was reported as stopped or continued | kernel | wrong answer | fixed |
 | [linker-differs-from-its-file](linker-differs-from-its-file.md) | The dynamic linker's code differed from its file | kernel | wrong answer | fixed |
@@ -667,7 +668,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | kernel | wrong answer | fixed |
 | [signal-for-an-exited-thread-kills-its-process](signal-for-an-exited-thread-kills-its-process.md) | `SIGKILL` for a first thread that had exited killed the others | kernel | wrong answer | fixed |
 | [splice-duplicates-and-drops-pipe-data](splice-duplicates-and-drops-pipe-data.md) | `splice` repeated and dropped a pipe's bytes | kernel | wrong answer | fixed |
-| [stopped-thread-stays-in-its-call](stopped-thread-stays-in-its-call.md) | A stopped thread stayed inside its call | kernel | wrong answer | fixed |
 | [task-folders-link-count-crashes-chromium](task-folders-link-count-crashes-chromium.md) | The link count of `/proc/PID/task` did not count threads | kernel | wrong answer | fixed |
 | [threads-outlive-fatal-signal-during-flush](threads-outlive-fatal-signal-during-flush.md) | Threads ran on after a fatal signal during a flush | kernel | wrong answer | fixed |
 | [threads-share-their-gs-base](threads-share-their-gs-base.md) | The GS base passed from one program to the next, and threads shared it | kernel | wrong answer | fixed |
@@ -691,6 +691,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [backslash-in-a-command-is-misread](backslash-in-a-command-is-misread.md) | A backslash in a command was misread | compose | false pass | fixed |
 | [bridge-mode-joins-the-projects-network](bridge-mode-joins-the-projects-network.md) | `network_mode: bridge` put a service on the project's network | compose | false pass | fixed |
 | [compose-run-passes-before-its-tests-end](compose-run-passes-before-its-tests-end.md) | A Compose run passed before its tests had ended | compose | false pass | fixed |
 | [corrupt-of-a-hidden-file-passes](corrupt-of-a-hidden-file-passes.md) | A `corrupt` passed that hit a file beneath a mount | compose | false pass | fixed |
@@ -702,7 +703,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [init-job-excuses-a-dead-server](init-job-excuses-a-dead-server.md) | An init job excused a server that died at once | compose | false pass | fixed |
 | [link-that-a-job-turns-is-mounted-old](link-that-a-job-turns-is-mounted-old.md) | A link that a job turned was mounted as it was | compose | false pass | fixed |
 | [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | compose | false pass | fixed |
+| [mount-through-a-link-is-empty](mount-through-a-link-is-empty.md) | A mount through a link was empty | compose | false pass | fixed |
 | [power-loss-after-a-freeze-spares-a-shared-volume-and-passes](power-loss-after-a-freeze-spares-a-shared-volume-and-passes.md) | A power loss after a freeze spared a shared volume, and passed | compose | false pass | fixed |
+| [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | compose | false pass | fixed |
 | [restarted-service-keeps-a-replaced-file](restarted-service-keeps-a-replaced-file.md) | A restarted service kept a replaced file | compose | false pass | fixed |
 | [restarted-service-never-meets-its-stale-pid-file](restarted-service-never-meets-its-stale-pid-file.md) | A restarted service never met its stale pid file | compose | false pass | fixed |
 | [server-that-exits-at-once-passes](server-that-exits-at-once-passes.md) | A Compose run passed whose servers had exited at once | compose | false pass | fixed |
@@ -711,6 +714,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [service-that-cannot-mount-never-runs-and-passes](service-that-cannot-mount-never-runs-and-passes.md) | A service that could not mount never ran, and passed | compose | false pass | fixed |
 | [shared-volume-hides-a-missing-folder-flush](shared-volume-hides-a-missing-folder-flush.md) | A shared volume hid a missing flush of a folder | compose | false pass | fixed |
 | [shared-volume-hides-a-missing-fsync](shared-volume-hides-a-missing-fsync.md) | A shared volume hid a missing `fsync` | compose | false pass | fixed |
+| [tmpfs-outlasts-a-restart-of-its-service](tmpfs-outlasts-a-restart-of-its-service.md) | A tmpfs outlasted a restart of its service | compose | false pass | fixed |
 | [uncached-read-of-a-read-only-shared-volume-evades-a-fault](uncached-read-of-a-read-only-shared-volume-evades-a-fault.md) | An uncached read of a read-only shared volume evaded a fault | compose | false pass | fixed |
 | [unflushed-stores-pass-after-munmap](unflushed-stores-pass-after-munmap.md) | Unflushed stores to a shared file passed after `munmap` | compose | false pass | fixed |
 | [unflushed-truncation-of-a-shared-file-passes](unflushed-truncation-of-a-shared-file-passes.md) | A power loss spared an unflushed truncation of a shared file, and passed | compose | false pass | fixed |
@@ -719,7 +723,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [wipe-that-spares-a-tested-folder-passes](wipe-that-spares-a-tested-folder-passes.md) | A `wipe` passed that spared a folder which its service tests for | compose | false pass | fixed |
 | [wipe-that-spares-what-unlink-or-lseek-finds-passes](wipe-that-spares-what-unlink-or-lseek-finds-passes.md) | A wipe that spares what `unlink` or `lseek` finds passes | compose | false pass | fixed |
 | [worker-in-the-background-passes-as-a-job](worker-in-the-background-passes-as-a-job.md) | A worker in the background passed as a job | compose | false pass | fixed |
-| [backslash-in-a-command-is-misread](backslash-in-a-command-is-misread.md) | A backslash in a command was misread | compose | wrong answer | fixed |
 | [cached-read-from-the-middle-still-makes-a-stall-incomplete](cached-read-from-the-middle-still-makes-a-stall-incomplete.md) | A cached read from the middle still makes a stall `incomplete` | compose | wrong answer | fixed |
 | [cached-read-of-a-shared-config-makes-a-stall-incomplete](cached-read-of-a-shared-config-makes-a-stall-incomplete.md) | A cached read of a shared file made a stall `incomplete` | compose | wrong answer | fixed |
 | [compose-override-file-is-left-out](compose-override-file-is-left-out.md) | `compose.override.yaml` was left out | compose | wrong answer | fixed |
@@ -748,7 +751,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [mount-at-run-hides-stop-faults](mount-at-run-hides-stop-faults.md) | A mount at `/run` hid `$ANTITHESIS_STOP_FAULTS` | compose | wrong answer | fixed |
 | [mount-at-var-run-hides-secrets](mount-at-var-run-hides-secrets.md) | A mount at `/var/run` hid a service's secrets | compose | wrong answer | fixed |
 | [mount-moves-away-with-a-renamed-folder](mount-moves-away-with-a-renamed-folder.md) | A mount moved away with a renamed folder | compose | wrong answer | fixed |
-| [mount-through-a-link-is-empty](mount-through-a-link-is-empty.md) | A mount through a link was empty | compose | wrong answer | fixed |
 | [mounted-folder-loses-its-owner](mounted-folder-loses-its-owner.md) | A mounted folder lost its owner | compose | wrong answer | fixed |
 | [on-failure-count-outlasts-a-boot](on-failure-count-outlasts-a-boot.md) | The count of `on-failure:N` outlasted a boot | compose | wrong answer | fixed |
 | [one-mounted-file-makes-a-whole-folder-shared](one-mounted-file-makes-a-whole-folder-shared.md) | One mounted file made mappings fail in a whole folder | compose | wrong answer | fixed |
@@ -758,7 +760,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [privileged-hook-has-no-privilege](privileged-hook-has-no-privilege.md) | A privileged hook had no privilege | compose | wrong answer | fixed |
 | [read-only-volume-differs-between-services](read-only-volume-differs-between-services.md) | A read-only volume differed between services | compose | wrong answer | fixed |
 | [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount was not made again | compose | wrong answer | fixed |
-| [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | compose | wrong answer | fixed |
 | [restart-policy-starts-a-service-during-its-shutdown](restart-policy-starts-a-service-during-its-shutdown.md) | A restart policy started a service during its shutdown | compose | wrong answer | fixed |
 | [restarted-service-keeps-its-changed-hosts-file](restarted-service-keeps-its-changed-hosts-file.md) | A restarted service kept its changed `/etc/hosts` | compose | wrong answer | fixed |
 | [restarted-service-keeps-its-network-stack](restarted-service-keeps-its-network-stack.md) | A restarted service kept its network stack | compose | wrong answer | fixed |
@@ -780,7 +781,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [shutdown-of-a-service-ignores-its-stop-signal](shutdown-of-a-service-ignores-its-stop-signal.md) | A shutdown of a service ignores its stop signal | compose | wrong answer | fixed |
 | [signal-to-process-1-is-dropped](signal-to-process-1-is-dropped.md) | A signal to process 1 of a service was dropped | compose | wrong answer | fixed |
 | [stopped-service-still-resolves](stopped-service-still-resolves.md) | A service that had stopped still had its names | compose | wrong answer | fixed |
-| [tmpfs-outlasts-a-restart-of-its-service](tmpfs-outlasts-a-restart-of-its-service.md) | A tmpfs outlasted a restart of its service | compose | wrong answer | fixed |
 | [unprivileged-service-cannot-bind-a-low-port](unprivileged-service-cannot-bind-a-low-port.md) | An unprivileged service cannot bind a low port | compose | wrong answer | fixed |
 | [unquoted-date-differs-from-compose](unquoted-date-differs-from-compose.md) | An unquoted date reached a program unlike under Compose | compose | wrong answer | fixed |
 | [usual-compose-forms-fail-or-are-ignored](usual-compose-forms-fail-or-are-ignored.md) | Usual forms of Compose failed or were ignored | compose | wrong answer | fixed |
@@ -1205,6 +1205,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [restore-of-a-lost-store-rolls-a-moved-cluster-back](restore-of-a-lost-store-rolls-a-moved-cluster-back.md) | A restore of a lost store rolls a moved cluster back | store | loss | fixed |
 | [restore-of-a-whole-store-fails-a-moving-cluster](restore-of-a-whole-store-fails-a-moving-cluster.md) | A restore of a whole store fails a cluster that is moving | store | loss | fixed |
 | [restore-replaces-another-farm-that-has-no-batch](restore-replaces-another-farm-that-has-no-batch.md) | A restore replaced another farm that had no batch | store | loss | fixed |
+| [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | store | loss | fixed |
 | [restore-that-is-run-again-drops-every-token](restore-that-is-run-again-drops-every-token.md) | A restore that was run again dropped every token | store | loss | fixed |
 | [restore-wakes-an-old-copy-while-its-new-host-is-away](restore-wakes-an-old-copy-while-its-new-host-is-away.md) | A restore wakes an old copy while its new host is away | store | loss | fixed |
 | [restored-mark-hides-an-old-store](restored-mark-hides-an-old-store.md) | Copying a backup over the objects hid that the store was old | store | loss | fixed |
@@ -1322,7 +1323,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [probes-of-s3-are-left-behind](probes-of-s3-are-left-behind.md) | The probes of S3 left objects behind | store | lesser | fixed |
 | [removal-is-refused-on-a-full-etcd-after-an-upgrade](removal-is-refused-on-a-full-etcd-after-an-upgrade.md) | A removal was refused on a full etcd after an upgrade | store | lesser | fixed |
 | [removals-side-by-side-fail-on-a-full-etcd](removals-side-by-side-fail-on-a-full-etcd.md) | Removals side by side failed on a full etcd | store | lesser | fixed |
-| [restore-says-try-again-though-the-farm-serves](restore-says-try-again-though-the-farm-serves.md) | A restore said to try again though the farm served | store | lesser | fixed |
 | [restore-that-is-given-up-leaves-its-twins](restore-that-is-given-up-leaves-its-twins.md) | A restore that was given up left its twins | store | lesser | fixed |
 | [run-does-not-pick-up-a-batch-after-the-upgrade](run-does-not-pick-up-a-batch-after-the-upgrade.md) | `run --batch` did not pick up a batch that 82a61bc had accepted | store | lesser | fixed |
 | [run-of-the-last-release-fails-on-an-upgraded-farm](run-of-the-last-release-fails-on-an-upgraded-farm.md) | The upgrade steps left callers for last, though old ones cannot collect | store | lesser | manual corrected |
