@@ -78,6 +78,21 @@ fn caps_do_not_spread_a_cluster_that_fits_one_host() {
 }
 
 #[test]
+fn a_cached_base_run_gives_its_memory_to_a_cluster_that_must_move() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), machine(&nodes, 0));
+    let holding = |mib| member("m", &["python3", "-c", &taking(mib)]);
+    nodes.write("e.toml", holding(115));
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "10s", "--fresh"]).ok();
+    let _other = machine(&nodes, 1);
+    // Its idle copy leaves too little for a restore, which needs twice the cluster's size.
+    nodes.write("cached.toml", format!("fork_at = '10s'\n{}{}", holding(180), judge(11)));
+    assert_eq!(nodes.lockstep(&["run", "cached.toml", "--json"]).json()["hosts"]["m"], "h1");
+    nodes.lockstep(&["drain", "h0", "--wait", "--deadline", "60s"]).ok();
+    assert_eq!(nodes.host_of(&id, 0), "h1");
+}
+
+#[test]
 fn a_fork_counts_what_the_agent_itself_keeps_for_each_copy() {
     let nodes = Nodes::new(1);
     let _running = (nodes.controller(0, &["--data", "data"]), machine(&nodes, 0));

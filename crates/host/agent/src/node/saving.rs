@@ -62,7 +62,10 @@ impl Node {
         self.state.lock().still_preparing(stay)?;
         let host = self.host.clone();
         let restore = move || host.restore(spec, &Snapshot::open(file, None)?, how, lease_ms);
-        let part = tokio::task::spawn_blocking(restore).await?.map_err(|error| match error {
+        let restored = tokio::task::spawn_blocking(restore).await?;
+        // The leader counts idle base runs' memory as available, so it would choose this host again.
+        while matches!(restored, Err(crate::Error::NoRoom { .. })) && self.make_room().await {}
+        let part = restored.map_err(|error| match error {
             crate::Error::Refused(why) => ErrorKind::BadInput.because(why),
             error => error.into(),
         })?;
