@@ -5,6 +5,7 @@ use crate::folder::{
     ResultFolder,
     draft::{self, Draft},
 };
+use lockstep_api::Report;
 use lockstep_episode::{Episode, folder_name};
 use std::{
     cell::RefCell,
@@ -73,9 +74,18 @@ impl Destination {
         Ok(names.map(|name| self.out.join(folder_name(&name))))
     }
 
+    fn taken_places(&self, name: &str) -> Result<impl Iterator<Item = PathBuf>> {
+        Ok(self.places(name)?.take_while(|place| place.exists()))
+    }
+
     /// The folders of results that earlier commands may have written under this name.
     pub fn earlier(&self, name: &str) -> Result<impl Iterator<Item = ResultFolder>> {
-        Ok(self.places(name)?.take_while(|place| place.exists()).filter_map(ResultFolder::at))
+        Ok(self.taken_places(name)?.filter_map(ResultFolder::at))
+    }
+
+    /// Their reports, with those that `--brief` has left alone in their folders.
+    pub fn earlier_reports(&self, name: &str) -> Result<impl Iterator<Item = Report>> {
+        Ok(self.taken_places(name)?.filter_map(|place| ResultFolder::new(place).report()))
     }
 
     /// Keeps a folder from being replaced by other results of this command.

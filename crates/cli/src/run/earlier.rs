@@ -29,7 +29,7 @@ impl Earlier {
         }
         let read = |((slot, title), (_, name)): ((Slot, String), (Slot, String))| {
             // Of a run and its `.again`, one that did not pass counts.
-            let reports = destination.earlier(&title)?.filter_map(|folder| folder.report());
+            let reports = destination.earlier_reports(&title)?;
             let report = reports.filter(|report| report.name == name).max_by_key(|it| it.outcome != Outcome::Pass);
             let (outcome, seed) = report.map(|report| (report.outcome, report.seed)).unzip();
             Ok(Run { slot, title, name, outcome, seed: seed.flatten() })

@@ -146,7 +146,7 @@ pub async fn submit(
 
 /// A farm keeps a batch that it has accepted, whatever becomes of the command.
 pub fn with_help(mut failure: Failure, id: &str) -> Failure {
-    if ![Exit::BAD_INPUT, Exit::SUPERSEDED].contains(&failure.exit) {
+    if ![Exit::BAD_INPUT, Exit::SUPERSEDED, Exit::PARTIAL].contains(&failure.exit) {
         failure.message += &format!("\n help: if the farm accepted the batch, try `lockstep collect {id}`");
     }
     failure

@@ -62,6 +62,15 @@ fn a_partial_repeat_keeps_seeds_and_folders_and_is_no_pass() {
 }
 
 #[test]
+fn a_pass_of_which_only_the_report_was_kept_is_left_out_too() {
+    let scratch = Scratch::new();
+    write_suite(&scratch);
+    run(&scratch, &["suite", "--brief"]).exits(1);
+    let fixed = run(&scratch, &["suite", "--brief", "--only-failed", "--set", "code=0"]).exits(5);
+    assert_eq!(names(fixed), ["c"]);
+}
+
+#[test]
 fn so_it_is_with_the_tests_of_a_suite() {
     let scratch = Scratch::new();
     let test = "each = true\nlist = ['sh', '-c', 'seq 4']\ncommand = ['sh', '-c', 'test $0 != {bad}']";
