@@ -81,6 +81,16 @@ fn growth_is_its_takers_with_free_computing_too() {
 }
 
 #[test]
+fn a_limit_that_comes_near_between_two_calls_is_met_at_the_second() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/sudden_limits.c", &[]);
+    for computing in COMPUTING {
+        let episode = format!("computing = '{computing}'\nseed = 1\n{}memory = '2GiB'", program_episode("1h", &[]));
+        scratch.run(&episode, &[]).exits(0);
+    }
+}
+
+#[test]
 fn a_limit_that_scattered_shared_memory_reaches_is_judged_only_with_free_computing() {
     let scratch = Scratch::new();
     scratch.compile("guest/root/cgroup_scattered.c", &[]);
