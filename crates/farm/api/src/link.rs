@@ -215,6 +215,8 @@ pub struct PartLoad {
     /// The share of a core that it has used lately, once it has run long enough to tell.
     pub busy_cores: Option<f64>,
     pub memory_bytes: u64,
+    /// Its members' files from before a fork. They are not in `memory_bytes`, since copies share them, but a move copies them.
+    pub frozen_bytes: u64,
     pub processes: u64,
     pub clock_ns: u64,
     pub warps: u64,

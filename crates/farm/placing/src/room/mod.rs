@@ -188,6 +188,12 @@ impl Room {
         self.host(host).left_bytes()
     }
 
+    /// What a host has available, less its reserve and what its parts are yet to take.
+    pub fn unpromised_bytes(&self, host: usize) -> u64 {
+        let Host { offer, machine, .. } = self.host(host);
+        offer.available_bytes.saturating_sub(offer.memory_bytes - offer.usable_bytes() + machine.now.used.memory_bytes)
+    }
+
     pub fn would_starve(&self, host: usize, starved_bytes: u64) -> bool {
         self.left_bytes(host) < starved_bytes
     }

@@ -61,6 +61,7 @@ impl Meter {
         PartLoad {
             busy_cores: self.busy_cores,
             memory_bytes: gauges.memory_bytes.load(Relaxed),
+            frozen_bytes: gauges.frozen_bytes.load(Relaxed),
             processes: gauges.processes.load(Relaxed),
             clock_ns: gauges.clock_ns.load(Relaxed),
             warps: gauges.warps.load(Relaxed),

@@ -249,6 +249,8 @@ impl Node {
             Ok(fence)
         });
         self.await_decision(&stay, fence.await?, attempt);
+        // Once the move is over, the leader goes by this host's own figures.
+        self.report_load();
         hooks::move_step("restored").await;
         Ok(())
     }

@@ -48,6 +48,8 @@ pub struct Gauges {
     pub skipped_ns: AtomicU64,
     /// Its guests', and what the agent itself keeps for it.
     pub memory_bytes: AtomicU64,
+    /// The files that it shares with its source and its copies.
+    pub frozen_bytes: AtomicU64,
     pub processes: AtomicU64,
     /// It has failed or timed out, and has gone on to collect the evidence. Its state's watchers are woken for this.
     pub has_failed: AtomicBool,

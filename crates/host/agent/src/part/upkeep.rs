@@ -75,6 +75,7 @@ impl Upkeep {
         let guests_bytes: u64 = turns.slots.iter().map(|slot| slot.memory.bytes).sum();
         let books_bytes = books.world.held_bytes() + books.recorder.held_bytes();
         gauges.memory_bytes.store(guests_bytes + books_bytes as u64, Ordering::Relaxed);
+        gauges.frozen_bytes.store(turns.frozen_bytes(&books.world), Ordering::Relaxed);
         gauges.processes.store(turns.slots.iter().map(|slot| slot.guest.process_count()).sum(), Ordering::Relaxed);
     }
 

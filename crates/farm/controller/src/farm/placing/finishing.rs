@@ -7,7 +7,7 @@ use crate::farm::{
     clusters::moving::Mover,
     draining::{MOVES_AT_ONCE, demand_of},
     leader::Leader,
-    state::{Cluster, Clusters, Farm, Host, LastWave, Open, Origin, Pacing, Queue},
+    state::{Cluster, Clusters, Farm, Host, LastWave, Open, Origin, Pacing, Part, Queue},
 };
 use itertools::Itertools;
 use lockstep_api::ClusterId;
@@ -29,12 +29,15 @@ const MOST_RELIEFS: u32 = 2;
 pub async fn keep_finishing(leader: &Arc<Leader>) -> Infallible {
     loop {
         tokio::time::sleep(GAP).await;
-        let farm = &mut *leader.farm();
-        farm.agenda.last_wave = None;
-        if let Some(batch) = farm.main_batch() {
-            farm.watch_progress(&batch);
-            finish(leader, farm, batch);
-        }
+        look(leader, &mut leader.farm());
+    }
+}
+
+pub(super) fn look(leader: &Arc<Leader>, farm: &mut Farm) {
+    farm.agenda.last_wave = None;
+    if let Some(batch) = farm.main_batch() {
+        farm.watch_progress(&batch);
+        finish(leader, farm, batch);
     }
 }
 
@@ -48,6 +51,39 @@ fn move_seconds(cluster: &Cluster) -> Option<f64> {
     let may = cluster.may_try_to_move() && !cluster.is_trunk() && cluster.moves.reliefs < MOST_RELIEFS;
     let size = cluster.size();
     may.then_some(1.0 + 0.08 * size.processes as f64 + 5e-9 * size.memory_bytes as f64)
+}
+
+/// The most that a move takes of either host. It copies the files that the cluster shares, and holds the rest twice for a while.
+fn move_bytes(part: &Part) -> u64 {
+    2 * part.load.memory_bytes + part.load.frozen_bytes
+}
+
+/// What the moves under way may yet take of the hosts at their two ends, whose own figures may show none of it.
+#[derive(Default)]
+struct Transit {
+    bytes: HashMap<String, u64>,
+    /// The hosts that a client's cluster is moving to.
+    awaiting_clients: HashSet<String>,
+}
+
+impl Transit {
+    fn of(clusters: &Clusters) -> Self {
+        let mut transit = Self::default();
+        clusters.values().filter(|cluster| !cluster.moves.targets.is_empty()).for_each(|cluster| transit.add(cluster));
+        transit
+    }
+
+    fn add(&mut self, cluster: &Cluster) {
+        let (bytes, targets) = (cluster.parts.iter().map(move_bytes).max().unwrap_or(0), &cluster.moves.targets);
+        for host in cluster.hosts().into_iter().chain(targets.iter().cloned()).unique() {
+            *self.bytes.entry(host).or_default() += bytes;
+        }
+        self.awaiting_clients.extend(targets.iter().filter(|_| cluster.batch().is_none()).cloned());
+    }
+
+    fn bytes(&self, host: &str) -> u64 {
+        self.bytes.get(host).copied().unwrap_or(0)
+    }
 }
 
 /// Whether a host can take this much more, and still let its clusters grow by half. Those that take turns all end late.
@@ -87,7 +123,7 @@ impl Farm {
         queue.progress.look(runs, Instant::now());
     }
 
-    fn places(&self, batch: &str) -> Vec<Place<'_>> {
+    fn places(&self, batch: &str, transit: &Transit) -> Vec<Place<'_>> {
         // A paused base run stands for its branch only if it has just one.
         let is_stock = |id, cluster: &Cluster| cluster.episode.branches.len() > 1 && self.replica(id).is_some();
         let is_forked = |id| self.replica(id).is_some() && self.unforked_branches(id) == 0;
@@ -100,7 +136,8 @@ impl Farm {
             let busy = others.filter(|(_, it)| !it.is_paused()).filter_map(|(_, it)| it.part_on(name)?.load.busy_cores);
             let cores = host.record.agent.cores.checked_sub(busy.sum::<f64>().round() as usize)?;
             // The plan fills a host's memory by estimates, and a client's cluster cannot run again if they are wrong.
-            let has_clients = self.clusters.on(name).any(|(_, it)| it.batch().is_none());
+            let has_clients =
+                transit.awaiting_clients.contains(name) || self.clusters.on(name).any(|(_, it)| it.batch().is_none());
             (host.is_open() && cores > 0 && !has_clients).then(|| Place {
                 name,
                 host,
@@ -138,7 +175,8 @@ impl Farm {
 }
 
 fn finish(leader: &Arc<Leader>, farm: &mut Farm, batch: String) {
-    let (Some(queue), places) = (farm.batches[&batch].running_queue(), farm.places(&batch)) else { return };
+    let mut transit = Transit::of(&farm.clusters);
+    let (Some(queue), places) = (farm.batches[&batch].running_queue(), farm.places(&batch, &transit)) else { return };
     let clusters = || places.iter().flat_map(|place| &place.clusters).map(|(_, cluster)| *cluster);
     let running = clusters().map(|cluster| cluster.episode.heft()).collect();
     let is_near_end = queue.queued() as usize <= NEAR_END * places.iter().map(|place| place.cores).sum::<usize>();
@@ -162,7 +200,7 @@ fn finish(leader: &Arc<Leader>, farm: &mut Farm, batch: String) {
         let starting = place.clusters.iter().filter(|(_, it)| it.is_preparing() || it.is_trunk()).count();
         (place.name.clone(), starts.min((place.cores / 4).max(2).saturating_sub(starting)))
     };
-    let starts = places
+    let mut starts: HashMap<_, _> = places
         .iter()
         .zip(starts)
         .filter(|(place, _)| can_spare(&farm.clusters, place.host, 0))
@@ -172,25 +210,26 @@ fn finish(leader: &Arc<Leader>, farm: &mut Farm, batch: String) {
     let target = |to: usize| places[to].host.record.agent.name.clone();
     let moves = Vec::from_iter(moves.iter().map(|it| (places[it.from].clusters[it.cluster].0, target(it.to))));
     let overtakers = queued.iter().any(|episode| episode.is_overtaken).then_some(running);
+    farm.plan();
+    moves.into_iter().for_each(|(id, target)| relieve(leader, farm, &mut transit, id, &target));
+    // Placing counts no move, so it would give out the same memory again.
+    starts.retain(|host, _| !transit.bytes.contains_key(host));
     farm.agenda.last_wave = Some(LastWave { batch, starts, overtakers });
     leader.replan.notify_one();
-    farm.plan();
-    moves.into_iter().for_each(|(id, target)| relieve(leader, farm, id, &target));
 }
 
-/// Starts a move, if the target can restore the cluster and has the memory for it.
-fn relieve(leader: &Arc<Leader>, farm: &mut Farm, id: ClusterId, target: &str) {
+/// Starts a move, if the target can restore the cluster and both hosts have the memory for it.
+fn relieve(leader: &Arc<Leader>, farm: &mut Farm, transit: &mut Transit, id: ClusterId, target: &str) {
     let Farm { clusters, hosts, plan, evidence, epoch, .. } = farm;
     let (cluster, new) = (&clusters[&id], &hosts[target]);
     let (part, old) = (&cluster.parts[0], &hosts[&cluster.parts[0].host]);
     let leaving = clusters.on(&part.host).filter(|(_, cluster)| !cluster.moves.targets.is_empty()).count();
     let demand = Demand { cores: 0.0, ..demand_of(cluster, part) };
     let size = Size { seen_bytes: demand.memory_bytes, ..Size::default() };
-    // A save takes as much memory again. A moved cluster shares none with its base run, so it is larger than it was.
-    let arriving = || clusters.iter().filter(|(_, it)| it.moves.targets.iter().any(|host| host == target)).count();
+    let needed = |host: &str| transit.bytes(host) + move_bytes(part);
     if leaving < MOVES_AT_ONCE
-        && old.load.available_memory_bytes >= 4 * demand.memory_bytes * (leaving as u64 + 1)
-        && can_spare(clusters, new, 2 * demand.memory_bytes * (arriving() as u64 + 1))
+        && [&part.host, target].into_iter().all(|host| needed(host) <= plan.unpromised_bytes(host))
+        && can_spare(clusters, new, needed(target))
         && (&new.record.agent.build, new.load.cpu_kind) == (&old.record.agent.build, old.load.cpu_kind)
         && !evidence.starved.contains_key(target)
         && !cluster.moves.shunned.iter().any(|host| host == target)
@@ -199,6 +238,7 @@ fn relieve(leader: &Arc<Leader>, farm: &mut Farm, id: ClusterId, target: &str) {
         clusters.modify(id, |cluster| {
             cluster.moves.reliefs += 1;
             Mover::start(leader, id, cluster, vec![new.record.agent.clone()], *epoch);
+            transit.add(cluster);
         });
     }
 }

@@ -136,6 +136,10 @@ impl Plan {
         Some(self.room.left_bytes(self.index(host)?))
     }
 
+    pub fn unpromised_bytes(&self, host: &str) -> u64 {
+        self.index(host).map_or(0, |host| self.room.unpromised_bytes(host))
+    }
+
     pub fn would_starve(&self, host: &str, starved_bytes: u64) -> bool {
         self.index(host).is_some_and(|host| self.room.would_starve(host, starved_bytes))
     }

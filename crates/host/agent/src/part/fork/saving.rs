@@ -39,11 +39,8 @@ impl Fork<'_> {
     /// The shard must stand still. The outer error ends it.
     pub(super) fn fork_to_save(&self, is_trunk: bool) -> Flow<Result<Unsaved, Error>> {
         // Each guest copies its private pages and its frozen files.
-        let copied_bytes = self.turns.slots.iter().enumerate().map(|(place, slot)| {
-            let spec = self.books.world.machine(place);
-            slot.memory.bytes + slot.guest.frozen_bytes().min(spec.disk_bytes + spec.memory_bytes)
-        });
-        if let Err(error) = memory::check_room(copied_bytes.sum()) {
+        let private_bytes: u64 = self.turns.slots.iter().map(|slot| slot.memory.bytes).sum();
+        if let Err(error) = memory::check_room(private_bytes + self.turns.frozen_bytes(&self.books.world)) {
             return Ok(Err(error));
         }
         let (home, page, cancelled) = (self.turns.seating.home, &*self.turns.page, self.cancelled);

@@ -2,7 +2,7 @@
 //!
 //! Its own kernel holds it to its `memory`, and decides each kill.
 
-use super::{Slot, walked::Walked};
+use super::{Slot, Turns, walked::Walked};
 use crate::{
     files,
     part::{Flow, real_ns},
@@ -86,6 +86,17 @@ fn whole_cap_bytes(spec: &Member) -> u64 {
     let replaced_bytes = spec.memory_bytes / 5;
     let programs_bytes = 2 * spec.memory_bytes + OVERSHOOT_BYTES;
     programs_bytes + files_bytes + replaced_bytes + cache_bytes(spec) + KERNEL_ALLOWANCE_BYTES
+}
+
+impl Turns {
+    /// The most that its members still have of the files that forks have frozen.
+    pub fn frozen_bytes(&self, world: &World) -> u64 {
+        let kept = |(place, slot): (usize, &Slot)| {
+            let spec = world.machine(place);
+            slot.guest.frozen_bytes().min(spec.disk_bytes + spec.memory_bytes)
+        };
+        self.slots.iter().enumerate().map(kept).sum()
+    }
 }
 
 impl Slot {
