@@ -1012,6 +1012,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [two-commands-mix-one-folder-of-results](two-commands-mix-one-folder-of-results.md) | Two commands mixed one folder of results | results | wrong answer | fixed |
 | [run-that-is-told-to-stop-stays-for-an-hour](run-that-is-told-to-stop-stays-for-an-hour.md) | In an outage of the store, a `run` that was told to stop stayed for an hour | results | hang | fixed |
 | [doctor-hangs-with-few-open-files](doctor-hangs-with-few-open-files.md) | `doctor` was silent for four minutes with 256 open files | results | slow | fixed |
+| [only-failed-runs-brief-passes-again](only-failed-runs-brief-passes-again.md) | `--only-failed` ran the passes of a `--brief` run again | results | slow | fixed |
 | [small-files-make-check-run-out-of-memory-or-time](small-files-make-check-run-out-of-memory-or-time.md) | Small files made `check` run out of memory or time | results | slow | fixed |
 | [api-ignores-unknown-query-and-body](api-ignores-unknown-query-and-body.md) | The API ignored queries and bodies where it took none | results | lesser | fixed |
 | [branch-forgets-its-lost-attempts](branch-forgets-its-lost-attempts.md) | A cancelled branch's report forgot its lost attempts | results | lesser | fixed |
@@ -1440,6 +1441,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [cluster-of-start-until-cannot-move](cluster-of-start-until-cannot-move.md) | A cluster of `start --until` could not move before that time | moves | loss | fixed |
 | [cluster-that-moves-back-loses-its-files](cluster-that-moves-back-loses-its-files.md) | A cluster that moved back lost its files | moves | loss | fixed |
 | [cluster-with-millions-of-warps-cannot-move](cluster-with-millions-of-warps-cannot-move.md) | A cluster with millions of warps could not move | moves | loss | fixed |
+| [drain-loses-a-cluster-to-a-cached-base-run](drain-loses-a-cluster-to-a-cached-base-run.md) | A drain lost a client's cluster, since an idle cached base run held the other host's memory | moves | loss | fixed |
 | [fork-cut-by-a-leader-change-stops-its-source-and-a-drain-loses-it](fork-cut-by-a-leader-change-stops-its-source-and-a-drain-loses-it.md) | A fork that a change of leader cut short stopped its source, and a drain lost it | moves | loss | fixed |
 | [forks-cannot-leave-a-host-that-is-short-of-memory](forks-cannot-leave-a-host-that-is-short-of-memory.md) | Forks could not leave a host that was short of memory | moves | loss | fixed |
 | [host-that-is-short-of-disk-cannot-be-drained](host-that-is-short-of-disk-cannot-be-drained.md) | A host that was short of disk could not be drained | moves | loss | fixed |
@@ -1471,6 +1473,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [stalled-transfer-stops-a-moving-cluster-for-good](stalled-transfer-stops-a-moving-cluster-for-good.md) | A stalled transfer stopped a moving cluster for good | moves | hang | fixed |
 | [drained-host-keeps-taking-queued-branches](drained-host-keeps-taking-queued-branches.md) | A drained host kept taking a sweep's queued branches | moves | slow | fixed |
 | [drained-host-starts-branches-when-no-other-is-open](drained-host-starts-branches-when-no-other-is-open.md) | A drained host started branches when no other was open | moves | slow | fixed |
+| [last-moves-ask-for-more-memory-than-a-host-has](last-moves-ask-for-more-memory-than-a-host-has.md) | A batch's last moves could ask for more memory than a host had | moves | slow | narrowed |
 | [moved-part-meets-a-stream-of-an-earlier-move](moved-part-meets-a-stream-of-an-earlier-move.md) | A part that moved back to a host met a stream of an earlier move | moves | slow | fixed |
 | [drain-wait-exits-3-when-an-ephemeral-host-leaves](drain-wait-exits-3-when-an-ephemeral-host-leaves.md) | `drain --wait` could exit with 3 when an ephemeral host left | moves | lesser | fixed |
 
