@@ -79,7 +79,8 @@ memory".
 
 ## Messages that the reader could not act on
 
-These belong to the program, and were not changed with the pages.
+These belong to the program, and were not changed with the pages. The first, second, fourth and fifth were changed
+afterwards. A notice about an aimed fault that found no target still goes to the first member, as those of the network do.
 
 - `https://` to a controller on loopback gives `received corrupt message of type InvalidContentType`, with no hint. With
   `--advertise https://127.0.0.1:…`, the controller even logs that it is listening at that URL, and serves HTTP.

@@ -124,6 +124,12 @@ impl Controller {
             return Printer { json: false }.value(&(), || text.trim_end()).map(|()| Exit::PASSED);
         }
         check_token(&token, self.listen)?;
+        let advertised = self.advertise.as_deref().unwrap_or_default().trim_end_matches('/');
+        if self.listen.ip().is_loopback() && advertised == format!("https://{}", self.listen) {
+            return Err(
+                Exit::BAD_INPUT.because("on loopback a controller serves plain HTTP, so --advertise needs http://")
+            );
+        }
         super::start_logging(printer, "info")?;
         super::allow_many_descriptors()?;
         let (etcd, data, is_alone) = (self.etcd.open()?, self.data, self.objects.is_none());

@@ -179,6 +179,18 @@ fn a_recovery_action_that_is_still_running_at_the_verdict_is_no_pass() {
 }
 
 #[test]
+fn the_notice_of_a_failed_action_is_that_of_its_member() {
+    let db = format!("{DB}actions.stuck = {{ run = ['true'], undo = ['false'] }}\n");
+    for (action, hosts) in [("'broken' }", &[][..]), ("'stuck' }\nlasting = '1s'", TWO_HOSTS)] {
+        let (scratch, fault) = (Scratch::new(), format!("run = {{ member = 'db1', action = {action}"));
+        scratch.run(&(judge(9) + &db + &faults(&[(1, &fault)])), hosts).exits(1);
+        let report = scratch.report("episode");
+        let notices = report["notices"].as_array().unwrap().iter().filter(|it| it.to_string().contains("did nothing"));
+        assert_eq!(Vec::from_iter(notices.map(|it| &it["member"])), ["db1"]);
+    }
+}
+
+#[test]
 fn a_sweep_is_no_pass_if_one_of_the_members_own_actions_never_ends_well() {
     let db = "[[member]]\nname = 'db'\ncommand = ['sleep', '99']
         actions.good = { run = ['true'], undo = ['true'] }

@@ -54,6 +54,18 @@ fn an_agent_waits_for_its_controller_to_be_upgraded() {
 }
 
 #[test]
+fn https_on_loopback_gets_an_error_that_says_to_use_http() {
+    let nodes = Nodes::new(1);
+    let address = nodes.controller_address(0).to_string();
+    let url = format!("https://{address}");
+    let refusal = nodes.lockstep(&["controller", "--data", "data", "--listen", &address, "--advertise", &url]).exits(2);
+    assert!(refusal.stderr.contains("needs http://"), "{}", refusal.stderr);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let refusal = nodes.lockstep(&["hosts", "--server", &url]).exits(3);
+    assert!(refusal.stderr.contains("needs http://"), "{}", refusal.stderr);
+}
+
+#[test]
 fn up_refuses_a_short_token_off_loopback() {
     let scratch = Scratch::new();
     scratch.shell("mkdir farm && echo a > farm/token");

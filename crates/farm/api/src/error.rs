@@ -94,7 +94,10 @@ impl Error {
     pub fn with_causes(kind: ErrorKind, error: &(dyn std::error::Error + 'static)) -> Self {
         let causes: Vec<_> =
             std::iter::successors(Some(error), |error| error.source()).map(|e| e.to_string()).collect();
-        kind.because(causes.join(": "))
+        // This is all that rustls says of a server that answers in plain HTTP.
+        let is_plain = causes.iter().any(|cause| cause.contains("InvalidContentType"));
+        let hint = if is_plain { "; the server does not speak TLS, and one on loopback needs http://" } else { "" };
+        kind.because(causes.join(": ") + hint)
     }
 }
 

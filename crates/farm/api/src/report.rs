@@ -176,7 +176,8 @@ impl DrawnFaults {
         let idle =
             Vec::from_iter(self.0.iter().filter(|(_, has_acted)| !**has_acted).map(|(kind, _)| format!("`{kind}`")));
         (!idle.is_empty()).then(|| {
-            let help = "check the sweep's `processes`, `ports`, `paths`, `members` and `gap`, or run more branches";
+            let help = "see each untried branch's reason. Lower the sweep's `gap` if its faults came too late, check its `members`, \
+                `processes`, `ports` and `paths`, or run more branches";
             format!("no random {} acted in any branch, so that was not tested; {help}", idle.join(" or "))
         })
     }

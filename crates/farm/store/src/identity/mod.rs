@@ -192,10 +192,11 @@ impl Identity {
             Ok(_) => Err(ErrorKind::BadInput.because(
                 "the store has no farm, and --new-farm names a future date; write today's date, as `date -I` does",
             )),
-            Err(_) => Err(ErrorKind::Unavailable.because(
+            Err(_) => Err(ErrorKind::Unavailable.because(format!(
                 "the store has no farm. A disk may not be mounted, the store's name may be wrong, or the store may \
-                 need a restore. To start a new farm there, add `--new-farm YYYY-MM-DD` with today's date",
-            )),
+                 need a restore. To start a new farm there, add `--new-farm YYYY-MM-DD` with today's date{}",
+                if self.may_begin_until > SystemTime::UNIX_EPOCH { ". The date that you gave has expired" } else { "" }
+            ))),
         }
     }
 

@@ -147,6 +147,10 @@ impl Hunt {
         (self.own_undo_ns.start < at_ns && at_ns < self.own_undo_ns.end).then_some("finished its `undo`")
     }
 
+    fn first_to_fail(&self) -> Option<u16> {
+        self.errands.iter().find(|sent| matches!(sent.answer, Some(Err(_)))).map(|sent| sent.member)
+    }
+
     fn is_over(&self) -> bool {
         self.stage == Stage::InForce && self.undoings.is_empty() && self.ender.is_some()
     }
@@ -218,7 +222,7 @@ impl World {
             });
             return self.enter(fault, by, effect);
         } else if self.aiming.hunts.len() >= MOST_HUNTS {
-            return self.enter_miss(fault, by, "too many aimed faults were in force: end some");
+            return self.enter_miss(fault, by, "too many aimed faults were in force: end some", None);
         }
         let drawn = self.lineage.entropy(&format!("aim at {at_ns}"));
         let drawn = u64::from_le_bytes(*drawn.first_chunk().expect("it is longer"));
@@ -406,7 +410,12 @@ impl World {
         if let Some(why) = Vec::from_iter(self.failures(hunt)).first() {
             let end =
                 Fault { at_ns: now_ns, action: Action::Recover(hunt.aimed().clone().into()), ..hunt.fault.clone() };
-            self.enter_miss(&end, hunt.author(), &format!("{why}: check how and when the fault ends"));
+            self.enter_miss(
+                &end,
+                hunt.author(),
+                &format!("{why}: check how and when the fault ends"),
+                hunt.first_to_fail(),
+            );
         }
         if hunt.concluded_ns.is_none() {
             let mut outputs = hunt.errands.iter().flat_map(|sent| &sent.answer).flatten();
@@ -452,12 +461,13 @@ impl World {
     }
 
     fn conclude_hunt(&mut self, hunt: &mut Hunt, miss: Option<Miss>, now_ns: u64) {
+        let about = hunt.first_to_fail().filter(|_| hunt.stage == Stage::Hitting);
         (hunt.stage, hunt.errands, hunt.concluded_ns) = (Stage::InForce, Vec::new(), Some(now_ns));
         if hunt.fault.action.undoing(self.plan.episode.latency_ns).is_none() {
             hunt.ender = Some((hunt.source, hunt.fault.clone()));
         }
         self.note_fault(&hunt.fault.action, now_ns);
-        miss.into_iter().for_each(|miss| self.enter_miss(&hunt.fault, hunt.author(), &miss));
+        miss.into_iter().for_each(|miss| self.enter_miss(&hunt.fault, hunt.author(), &miss, about));
     }
 
     fn record_aim(&mut self, text: String, member: Option<u16>, source: FaultSource, at_ns: u64) {

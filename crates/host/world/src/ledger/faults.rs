@@ -201,13 +201,13 @@ impl World {
         self.ledger.is_last_open = !matches!(effect, Effect::LeftOut(_));
     }
 
-    /// An aimed fault has come to nothing. `miss` says why, and after a colon what to change.
-    pub(in super::super) fn enter_miss(&mut self, fault: &Fault, by: Author, miss: &str) {
+    /// An aimed fault has come to nothing. `miss` says why, and after a colon what to change. `about` gets the notice.
+    pub(in super::super) fn enter_miss(&mut self, fault: &Fault, by: Author, miss: &str, about: Option<u16>) {
         self.enter(fault, by, Effect::Acted);
         if let Some(entry) = self.ledger.entries.last_mut().filter(|_| self.ledger.is_last_open) {
             entry.miss = Some(format!("{DID_NOTHING} {miss}"));
         }
-        self.note_idle(fault, miss.rsplit_once(": ").map_or(miss, |(why, _advice)| why));
+        self.note_idle_about(about, fault, miss.rsplit_once(": ").map_or(miss, |(why, _advice)| why));
     }
 
     /// Whether a fault that found its member down comes for all of that zone at once, and finds another member up.
@@ -233,8 +233,13 @@ impl World {
         self.slot_of(action.member().unwrap_or(0))
     }
 
-    fn note_idle(&mut self, fault @ Fault { at_ns, action, .. }: &Fault, why: &str) {
-        if let Some(member) = self.keeper(action).map(|slot| &mut self.members[slot]) {
+    fn note_idle(&mut self, fault: &Fault, why: &str) {
+        self.note_idle_about(None, fault, why);
+    }
+
+    fn note_idle_about(&mut self, about: Option<u16>, fault @ Fault { at_ns, action, .. }: &Fault, why: &str) {
+        let slot = about.map_or(self.keeper(action), |member| self.slot_of(member));
+        if let Some(member) = slot.map(|slot| &mut self.members[slot]) {
             member.add_notice(*at_ns, &format!("`{}` {DID_NOTHING} {why}", action.to_line(&self.plan.names)));
             member.count_idle_fault(idle(self.aiming.caller_of(fault).unwrap_or(fault)));
         }
