@@ -98,3 +98,111 @@ afterwards. A notice about an aimed fault that found no target still goes to the
 The tutorials, whose commands are tested, all worked. Every command that failed was on a how-to page that no test runs.
 Many of the other stumbles were lines of real output that a page had replaced with `…`. When you shorten an output, check
 whether the lines that you cut would alarm a reader.
+
+## The second trial
+
+A second reader took the guides that the first had left, and then the reference and the explanations. **This reader was
+a language model too.** It was told to act as an experienced programmer who tests a distributed database. Until it had
+finished the guides and the reference, it read no source and no internals. It too read each page whole before it typed
+anything, and copied the code blocks with a script.
+
+### What the second reader tried
+
+Everything ran on two cores of a busy machine, as root, and reached no host but loopback.
+
+| page | what was done | result |
+|---|---|---|
+| Write a driver | The Python driver, with and without flushes. `/run/lockstep/exec` with input, a missing member, a member that was off, and a child left behind. | As printed. |
+| Test from Python | The pytest example, `may_fail()` and the same test without it, and the script. | As printed. |
+| Histories | The Redis driver, the PostgreSQL example, and `check-history`. | **The Redis driver could not start.** The rest was as printed. |
+| Search, Check a fix | A search of each `leases` example, and retries that ended as `still_fails` and `fixed`. | As printed. |
+| Debugging | `on_failure`, `explain`, `timeline` and `why`. | As printed. |
+| Replay, Share a boot | `--strace`, `--pcap`, `--until`, a fork of a replay, three episodes with one boot, and a cached base run. | As printed. |
+| Save and move clusters | `save`, `start` and `logs` of the file, and the same over HTTP. | As printed. |
+| Monitor, Drain and upgrade | `/readyz`, `/healthz`, the token, `/metrics`, a drain that moved two clusters, a drain of both hosts, and `collect`. | As printed. |
+
+These were not tried: the Go library, `shrink`, muting, instrumented programs, gdb, holds and `forward`, checkpoints,
+SIGTERM to an agent, Prometheus and its query, and an upgrade between two versions. `core` and `exec` were tried only on
+a member that was off. The reference was read and not run, except to check the rewrites about zones, slow disks, a
+killed verdict member and the number of nodes. The pages on performance and known issues were not read. The eleven
+guides that neither reader had followed were read afterwards, and not run.
+
+### The second reader's failed commands and surprises
+
+| page | stumble | rewrite |
+|---|---|---|
+| histories | The first example had no episode, and failed with `No module named 'redis'`, since a member does not see a virtual environment. Copying the package in gave `No module named 'async_timeout'`. | The page has a whole episode with its output, and says how to add a package. So does the guide to drivers. The packages were copied from a virtual environment for that run, and not installed with `pip --target`. |
+| histories | With flushes off, a plain `restart` passed, since the seed may keep unflushed writes. | The example has `lose_unsynced = true`, and fails with `lost-write` once flushes are off. |
+| histories | A power loss gave `0 unknown`, presumably since the Redis client repeats requests by itself. | The page warns that such retries can look like a bug in the server. |
+| faults | A flush of 3 s took 3 s of real time. Only a hint in the guide to debugging said so. | The sections on disks and on warps say so, and name `stall`, whose time is skipped. |
+| check a fix | A replay's folder was said to have no plan, but it had a `plan.json`. | That file can exist and hold no plan. |
+| check a fix | The progress line counted about 400 runs, and the result counted 60. | The page explains the count, `p`, and the file's own branches. |
+| search | The corrected example tried partitions, although the example "allows kills and freezes". | That file has no sweep. |
+| upgrade | An empty host still showed `draining`. | The page says so. |
+
+### Pages that disagreed or repeated each other
+
+| pages | stumble | rewrite |
+|---|---|---|
+| glossary, outcomes, search | A verdict was "whether an episode passed" and also "one of six outcomes", and an incomplete branch had "no verdict". | The glossary has one definition, and says what a search means by "no verdict". |
+| glossary, failures | A cause was a group of runs, and also a line of output. | It is the line. |
+| README, replay, snapshots, forks and replay | A replay needed the same "version", or the same "build". `--version` always prints 0.1.0. | They all say "build", which the glossary defines. |
+| replay | A replay was refused on another "CPU", and needed only the same vendor. | The first list links to the second. |
+| replay, debugging, failures | An id worked only "on a farm", and also without one. | It works without one. |
+| debugging, replay | One page ran `exec` on a replay, and the other said to fork first. | Both fork first. |
+| fork, Kubernetes | A boot served "50 episodes and branches", or "50 episodes, with all their branches". | Both are right. The second page says that stages count differently. |
+| farm reference, large clusters | A member took 6 open files, or 4. | The farm reserves 6, and a member usually uses 4. |
+| kind | The page said that `ONBUILD` steps are not seen. The reader did not notice that this had been fixed, and was told. | It states the present rule. |
+| snapshots, upgrade | Both gave the commands of a drain. | Only the second does. |
+
+### Words that no page explained
+
+| page | words | rewrite |
+|---|---|---|
+| debugging | `transit`, `short gaps`, `paced`, hand-offs, `TURNS`, `COST`, `WARPS ENDED`. | A table follows the output of `explain`. |
+| search | `boots and prefixes`. `2 faults` above `needs 1 fault`. "Base run" was used long before its definition. | Each is explained where it first appears. |
+| Python, drivers, fork | Fork, farm, agent, warp, hold, branch, "late member", and the 2 in `kill -ABRT 2`. | Each is explained, linked or replaced. |
+| API, commands | `undecided`, `operator`, "a third header", "a header". | A table lists a batch's results. The team is explained, and the headers are named. |
+| farm pages | "Node", a "closed" host, and a hash as a release's name. | Each is defined at its first use. |
+| glossary | It lacked table, bystander, service, active and random fault, custom action, anomaly, quiet period, report, notice, crash loop, muting, build, paced time, cached base run, finding, retry, whole plan, checkpoint, node, marker file, attempt, live cluster, patience, closed and starved host, and audit. | It has them. It also says that a farm's `retries` have nothing to do with `lockstep retry`. |
+
+### Sentences that the second reader read twice
+
+| page | sentence | rewrite |
+|---|---|---|
+| drivers | "Each direction takes the episode's `latency`, up to 10 ms." "Only daemons hold it." | Input and output are delayed. A daemon has an example. |
+| Python | "Variables are compared by their text." "Its fork, its save, or its last fault." "It writes the search's results and then raises." "Only the process that entered a `with` block ends it." | An example, two sentences, the reason, and what the child process sees. |
+| histories | "A separate history, unless another member uses the same name." "So make sure that all members stop writing" did not follow. A missing recovery under the driver's own fault. | A list of two differences, the missing step, and a case that starts with "Suppose". |
+| search | "The window is sized for one fault", though the default is 12. "If the run that a branch is forked from had such a period". "After how many numbers the sequence changes". | Both numbers in one sentence, the rule before its example, and what each table of `branch.toml` stands for. |
+| check a fix | "Must list the failed run's members first." "Two other times for each run." | The same names in the same order, and a condition on `limit` that no page had. "Moments" replaces "times". |
+| replay | "Saved the x87 state … where a five-byte patch does not fit." "Put members on one host that had first run on hosts with different files." | The instructions are named. Two sentences. |
+| fork | "To share faults too … The same applies to faults that members inject." "Nor do episodes with `computing = "free"` and no `seed`." | The situation comes first, and the rule is stated positively. |
+| snapshots | "Otherwise they start at T, provided that an earlier start took at least 2 s." "A third of its remaining distance." "The deadline of its drain comes at that moment." "Failed by itself." | Each says what is stored or what happens, in order. "By itself" has an example, here and for `flaky`. |
+| monitor | The query. | A sentence says what it adds and what it caps. |
+| outcomes | "In the wrong folder, found too late, or cut short." "That instance of the command." "If faults excused none of its errors." | Each case is spelled out or linked, and an instance is defined. |
+| episodes | "Whatever the fault would add to the episode's `latency`, it adds to the zones' delay." "The `gap` starts once `overlap` leaves room." | An example that was measured, and the default case. |
+| guests | "Counts memory that can outlive a process before handing it out", in the rule's first sentence. | The rule names only the victim. Shared memory is left to the list below it. |
+| commands | "A `resume` with no `--until` ends that possibility." "Forked in the order of their times." "If the hold is lost". | Each says what happens. |
+| Compose, Kubernetes | "A third longer than the faults take." "So is a path that no service can write." "A quiet period also lasts for … and starts at". "Minus three." | 4/3, a whole sentence, two named periods, and 1,997 nodes. |
+| API, farm reference | The pause of an owner's lease. The leader's reply to a ping. "Blocked by episodes that started before its wait." | A list of two cases, the forwarding, and two sentences. |
+| explanations | "You cannot replay a run with a fixed program." "A change that calls a program which no host has simply fails." "A margin … of less than a factor of two." | "After you have changed a program", a sentence about the test, and advice on what to allow. |
+
+One rewrite was wrong at first. It said that a run must reach its `fork_at` to pass, and a run showed that this holds only
+for an episode with branches.
+
+### Messages that the second reader could not act on
+
+These belong to the program, and were not changed with the pages.
+
+- `lockstep core` for a member that is off says that it "has no process 2", and talks of `relaunch`. `exec` says that the
+  member is powered off.
+- `retry` of a replay's folder says that the results "lack `plan.json`", though the file is there.
+- `workers = 1997` is refused with "the most is 1997". The limit includes the control plane.
+- `4 of its clusters had not moved by the deadline or the loss of a host, and failed` joins two causes.
+- `lockstep fault` prints `in force at`, where the manual says "active".
+
+### What the second trial shows
+
+Of eleven guides, one had an example that did not work, and it was the one example that lacked its episode. Most other
+stumbles lay between pages: each writer had used one word consistently, and the writers differed. A glossary that is
+written beside the pages, and not after them, lacks the words that the pages turn out to need.
