@@ -123,7 +123,11 @@ fn plan_of(member: &Member) -> Option<Plan> {
 /// With kind's names: `kind-worker`, `kind-worker2` and so on.
 fn named_nodes(asked: &Kubernetes, layout: &Layout) -> Result<Vec<Member>, Invalid> {
     if layout.nodes.len() + 3 > MAX_MEMBERS {
-        return Err(Invalid::new("workers", "these are too many nodes", format!("the most is {}", MAX_MEMBERS - 3)));
+        return Err(Invalid::new(
+            "workers",
+            "these are too many nodes",
+            format!("the most is {}, including the control planes", MAX_MEMBERS - 3),
+        ));
     }
     let has_image = asked.node.image.is_some() || asked.node.image_name.is_some();
     if has_image && asked.version.is_some() {

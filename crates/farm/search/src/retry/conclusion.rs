@@ -9,7 +9,7 @@ const SIGNIFICANCE: f64 = 0.05;
 /// Going on until the figures look good gives chance so many tries.
 const LOOKS: f64 = 8.0;
 const ROUNDING: f64 = 1e-9;
-const NO_PLAN: &str = "these results lack `plan.json`, which lists all the faults of the failed branch; reproduce \
+const NO_PLAN: &str = "these results have no `plan.json` that lists all the faults of the failed branch; reproduce \
      the failure with `lockstep run` or `search` of the old programs, and retry those results";
 
 impl Retry {

@@ -64,7 +64,11 @@ fn dump_core(books: &mut Books, turns: &mut Turns, slot: usize, pid: u32) -> Flo
         }
     }
     let core = core.or_else(|| File::open(crash_core_path(&books.output.folder, &name, pid)).ok());
-    Ok(core.ok_or_else(|| {
-        format!("{name} has no process {pid}; a command is process 2 until a `relaunch` gives it the next free id")
-    }))
+    let why = match state {
+        MemberState::Running | MemberState::Frozen => {
+            "a command is process 2 until a `relaunch` gives it the next free id"
+        }
+        _ => "the member is not running",
+    };
+    Ok(core.ok_or_else(|| format!("{name} has no process {pid}; {why}")))
 }
