@@ -3,7 +3,7 @@
 //! Such a shard counts as lost from then on. So whatever its host says of it later is not heard, and it is told to remove it.
 
 use super::Hosts;
-use crate::farm::state::{Cluster, Farm, Loss, Part};
+use crate::farm::state::{Cluster, Farm, Host, Loss, Part};
 use lockstep_api::{Cause, ClusterId};
 use std::{collections::HashMap, convert::Infallible, time::Duration};
 
@@ -39,6 +39,10 @@ impl Hosts<'_> {
             let (is_to_end, waited) = (is_to_end(cluster), earlier.get(&id).copied().unwrap_or_default());
             if is_to_end && cluster.parts.iter().any(|part| heard(part).is_some()) {
                 waits.insert(id, waited + TICK);
+            }
+            // A move stops its cluster until the new host answers, and could not be committed now anyway.
+            if cluster.moves.targets.iter().any(|name| !farm.hosts.get(name).is_some_and(Host::is_open)) {
+                cluster.moves.give_up.cancel();
             }
             // Any other waits, since the disk may come back.
             let may_run_elsewhere = cluster.batch().is_some() && has_open_host;

@@ -1,7 +1,10 @@
-//! The early starts and the moves that end a batch never ask more of a host than it has.
+//! The early starts and the moves that end a batch never ask more of a host than it has, nor wait for one that is stuck.
 
 use super::{super::finishing::look, *};
-use crate::farm::state::{Farm, Standing};
+use crate::farm::{
+    clusters::moving::Mover,
+    state::{Farm, Standing},
+};
 use lockstep_api::link::PartLoad;
 use lockstep_placing::{Demand, Kind};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -118,4 +121,24 @@ async fn a_host_whose_clusters_could_not_grow_by_half_gets_no_more() {
         };
         Stores::new().term(usize::MAX, work).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_move_is_given_up_once_its_new_hosts_disk_has_stalled() {
+    let work = async |leader: &Arc<Leader>| {
+        let [_old, new] = ["old", "new"].map(|name| FakeAgent::join(leader, name));
+        let (id, agents) = (ClusterId(1), vec![FakeAgent::describe("new")]);
+        add_running(leader, id, Origin::Batch { batch: BATCH.into(), slot: ROOT }, "old", PartLoad::default());
+        let epoch = leader.farm().epoch;
+        leader.farm().clusters.modify(id, |cluster| Mover::start(leader, id, cluster, agents, epoch));
+        for has_stalled in [false, true] {
+            new.report_health(0, has_stalled);
+            let farm = &mut *leader.farm();
+            Hosts::of(leader).free_stuck_clusters(farm, &mut <_>::default());
+            assert_eq!(farm.clusters[&id].moves.give_up.is_cancelled(), has_stalled);
+        }
+        until(|| leader.farm().clusters[&id].moves.targets.is_empty()).await;
+        assert!(leader.farm().clusters[&id].can_move());
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
 }
