@@ -18,3 +18,16 @@ The tester was a model that wrote none of this. It found that [a command which w
 
 0ff946fc's `run` and `search` were refused before anything ran. The unreleased 59f76a03 has today's format numbers, so its batch ran, and it could not read the results.
 An older job exited with 4 and wrote its JUnit file. If the controller refuses an emptied store, `run` prints why and keeps waiting, since the right store may come back.
+
+A second tester, also a model, looked for an exit code of 0 that should not be. It used a release build, two controllers and SeaweedFS, and tried each case once.
+
+| tried | what happened |
+|---|---|
+| A relay that ends TLS, and then closes idle connections, ends a stream of verdicts early, or answers 502 to three requests in ten | `run` exited with 0 or 1 as it should, and had every result. |
+| The relay answers 200 with HTML, or with an empty list of verdicts | It exited with 3, and JUnit had errors. |
+| The store is down for 80 s | Both accepted batches were collected whole, one with its failure. `/readyz` gave 503 meanwhile. A frozen leader's follower gave 503 too, until it led. |
+| Superseded jobs: late, run again, collected, of another team, and through a change of leader | Each old job exited with 4. With `--detach`, a late job exits with 0 although its batch is cancelled at once, and `collect` then gives 4. That was left, since a detached command reports no verdict. |
+| `--only-failed` with files, branches, new files, `--fail-fast` and `--detach` | No partial batch passed. But it [ran the passes of a `--brief` run again](bugs/only-failed-runs-brief-passes-again.md). |
+| Collecting 100 verdicts from a new leader | That took 101 reads and one listing. |
+| The autoscaler's metrics with `--jobs 1`, with every host drained, and after a cancel | They were as the manual says. |
+| The page's text for cancelled, superseded, partial and stopped batches | The tiles added up, and the reasons were right. It was not opened in a browser. Drained hosts count in "3 of 3 hosts up". |

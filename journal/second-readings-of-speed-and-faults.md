@@ -36,4 +36,4 @@ A listing that fails now refuses all the members that share it, and they ask aga
 No way to a lost or a wrong verdict was found. A move is the same two-phase commit as a drain's, and the episodes of a lost host run again.
 A cluster from `start` or `fork` cannot run again, so it would be lost with an agent that Linux killed.
 
-Two changes followed this reading. The old host's check now counts all the moves that leave it. And a host that holds a cluster from `start` or `fork` gets no early start and takes no part in these moves, since such a cluster cannot run again. Neither has a test of its own.
+Two changes followed this reading. The old host's check now counts all the moves that leave it. And a host that holds a cluster from `start` or `fork` gets no early start and takes no part in these moves, since such a cluster cannot run again. Neither had a test then. [A later tester](whole-farm.md#what-a-tester-found) wrote the tests, and replaced the checks.

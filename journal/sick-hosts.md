@@ -96,3 +96,29 @@ Comparing hosts only within a distribution was weighed and not built: the odd di
 **What held.** Under that load, sound hosts' speeds stayed between 77,000 and 86,000. With a second host that lacked another file, the farm closed only the first, and the other's verdicts had notices.
 The outside record now has lacking, slow and stalled hosts, with calls that hang under `strace` in place of a frozen file system.
 Not tried: real mixed distributions, and a host that is closed during a restore.
+
+## Twelve hosts again, with failures that no seed repeats
+
+The earlier table had episodes that slept, and failures that came from their seeds, which a second attempt repeats. It had no starved host among twelve, and no figure for a healthy farm. A later tester, also a model, ran those.
+
+Twelve agents had half a core each, on a release build and a machine under a load of 30 to 65. A batch had 1,200 episodes that compute for 0.1 s. Each fails in one run of 20, by the low digits of its clock, and prints what it drew.
+In half of them a failure also takes ten times as long. The first host lacked its program or was slow from the start, and the other faults came after 5 s. Each time is one run.
+
+| the first host | the batch took | against the median healthy run | failures, quick and slow, of 600 each | lost attempts | the farm said |
+|---|---|---|---|---|---|
+| is healthy | 28.3, 29.8 and 29.1 s | | 40 and 31, 37 and 38, 36 and 35 | 0 | |
+| lacks `seq` | 31.3 s | 1.08 | 25 and 32 | 2 | `closed`, for `/usr/bin/seq` |
+| gets a fifth of its CPU | 30.4 s | 1.04 | 23 and 31 | 0 | `host starved`, in the log |
+| gets a twentieth | 30.4 s | 1.04 | 36 and 27 | 0 | `host starved`, in the log |
+| is stopped by a signal | 29.5 s | 1.01 | 32 and 31 | 1 | `lost` |
+| has a frozen file system | 30.3 s | 1.04 | 30 and 29 | 1 | `lost`, since its agent fell silent too |
+| has a full disk | 31.4 s | 1.08 | 37 and 40 | 0 | `closed`, for its disk |
+| is five times slower | 36.4 s | 1.04 | 31 and 24 | 0 | `closed`, for its speed |
+
+The last row's host only poses as slow, by the test hook. So that row is of a development build, against a healthy run of 35.1 s.
+
+Every batch had all its verdicts, and each verdict agreed with its run's draw. With a sick host, both kinds failed in 5.1% of 4,200 runs. In twelve healthy batches they failed in 5.1% and 5.4% of 7,200.
+No cluster moved, since the episodes were too short. So this says nothing about the rate through moves. [Other runs](whole-farm.md#what-a-tester-found) show that a moved failure is still reported.
+
+**That a healthy farm pays under 2% is not shown.** The same batch ran six times in turns with 0ff946fc, under a load of over 100. That took 27.5 to 38.6 s with a median of 32.2, and this build took 29.0 to 36.5 s with a median of 33.4.
+The ratio of 1.04 is well within the noise, and includes all else that has changed. With `--audit 0`, three runs took 29.6 to 34.2 s. By count, audits replayed 13 to 17 of a healthy batch's 1,200 runs, or about 1.2%.

@@ -128,3 +128,33 @@ These came up on the way, for 20 hosts in that model:
 - [The command took a third of a second for each file](bugs/each-file-asked-python-where-it-lives.md) before it submitted any.
 - **The longest episodes started last.** [Their order](longest-first.md) went by CPUs, and with the `[kubernetes]` table one control plane and six workers have 16, where three control planes and three workers have 15 and take twice as long.
   It now goes by CPUs times the cluster time that a file allows for its boot. Both changes are in all the runs on twenty hosts, and in the hosts' own.
+
+## What a tester found
+
+The tester was a model that wrote none of this. It used three controllers and seven agents of one core on a crowded machine. Two agents shared their cores with spinning shells, so that clusters had reason to move.
+Most batches shared a boot. A fifth of the episodes were to fail, and each printed a numbered line for each round, so a repeated or missing stretch would show.
+
+Leaders were killed, stopped and frozen. Agents were killed, stopped, frozen, drained and cut off from each other. Some batches were cancelled, and some had a second batch beside them. A fault came as soon as a snapshot was seen on two hosts, or else after a random wait.
+
+| build | a cluster's size | batches | verdicts | faults (at a snapshot) | moves, with drains' | lost attempts |
+|---|---|---|---|---|---|---|
+| release, before these fixes | 30 MiB | 27 | 265 | 26 (14) | 26 | 8 |
+| development, with the fixes for memory | 180 MiB | 17 | 189 | 41 (25) | 40 | 14 |
+
+No verdict was wrong, doubled or changed, and only a cancelled batch lacked one. Every output was whole. Twenty lost attempts were on lost hosts, and two were put down to a change of leader. Those two were not traced.
+
+Reading the code, and then aiming at what it suggested, found three bugs that these random faults had not:
+
+- [The checks of memory were too weak](bugs/last-moves-ask-for-more-memory-than-a-host-has.md), and now have a seeded test.
+- [A restore did not evict idle base runs](bugs/drain-loses-a-cluster-to-a-cached-base-run.md), so a drain could lose a client's cluster.
+- [A move to a stalled disk held up its batch](bugs/move-to-a-stalled-disk-holds-up-its-batch.md).
+
+For memory, each agent posed as a small machine, and was told what its processes and their memory files really took. The base run had 400 MiB of files, and a branch about 10 MiB of its own. Each row is one run of the same three batches.
+
+| a host has | the checks | moves | refused for memory | least free | the batches took |
+|---|---|---|---|---|---|
+| 1,000 MiB | before | 7 | 6 | 159 MiB | 111 s |
+| 1,000 MiB | after | 0 | 0 | 572 MiB | 102 s |
+| 1,600 MiB | after | 9 | 1 | 340 MiB | 117 s |
+
+No host ran out in these runs, so the overcommitment is shown only by the seeded test. The new checks allow fewer moves on full hosts, and **no run on many machines has tried them.** They may lower the share of 0.84.

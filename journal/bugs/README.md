@@ -1469,6 +1469,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [repeated-drain-forgets-its-failed-clusters](repeated-drain-forgets-its-failed-clusters.md) | A repeated drain forgot its failed clusters | moves | wrong answer | fixed |
 | [second-drained-host-of-a-failed-spread-cluster-exits-0](second-drained-host-of-a-failed-spread-cluster-exits-0.md) | The second drained host of a failed spread cluster exits with 0 | moves | wrong answer | fixed |
 | [closed-connection-blocks-a-paused-clusters-move](closed-connection-blocks-a-paused-clusters-move.md) | A closed connection blocked the move of a paused cluster | moves | hang | fixed |
+| [move-to-a-stalled-disk-holds-up-its-batch](move-to-a-stalled-disk-holds-up-its-batch.md) | A move to a host whose disk had stalled held up its batch | moves | hang | fixed |
 | [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | moves | hang | fixed |
 | [stalled-transfer-stops-a-moving-cluster-for-good](stalled-transfer-stops-a-moving-cluster-for-good.md) | A stalled transfer stopped a moving cluster for good | moves | hang | fixed |
 | [drained-host-keeps-taking-queued-branches](drained-host-keeps-taking-queued-branches.md) | A drained host kept taking a sweep's queued branches | moves | slow | fixed |
