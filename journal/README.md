@@ -269,7 +269,6 @@ A note that is marked *partly superseded* still explains its part, but a later n
 - [Where fifty kubeadm files spend their time](last-wave.md). A batch's last episodes start early and take turns, so that no core is idle at the end. *Partly superseded by [longest-first](longest-first.md) and [whole-farm](whole-farm.md).*
 - [Keeping the cores busy to a suite's end](longest-first.md). Episodes that look longest start first, and those with the least work left are the ones that are paused.
 - [Twenty hosts as one](whole-farm.md). A farm boots each kind of cluster only as often as it must, and moves a batch's last episodes to idle hosts.
-- [The suite at full size](full-size.md). Where the time goes when 1,920 cores run a cold suite of kubeadm episodes.
 - [Signals for an autoscaler, and hosts that fall empty](autoscaling.md). A metric gives the cores that the queue wants, and ephemeral hosts are filled last so that they can leave.
 - [Teams' tokens, and what belongs to a team](teams.md). A team's token holds the farm's public key and a secret. It grants named rights, and cannot pose as a node.
 - [What one caller may hold](one-caller-against-all.md). No slow client can hold a thread, or an unbounded share of descriptors or memory.
@@ -335,6 +334,7 @@ These notes record runs and trials, and decide little. Their figures are of thei
 
 - [What only 60 machines showed](sixty-machines.md). Two bugs that need machines that stall.
 - [The suite on many machines](many-machines.md). Twenty hosts did not give twenty times one host's rate.
+- [The suite at full size](full-size.md). Where the time goes when 1,920 cores run a cold suite of kubeadm episodes.
 - [The farm at full size: S3, open batches, tiny files and faults](the-farm-at-full-size.md). With 1,000 mock hosts.
 - [Stalled callers on every route](stalled-callers-on-every-route.md). 2,000 stalled clients of one team.
 - [Leads about the store that were run, or left](leads-of-the-store.md)
