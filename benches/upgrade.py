@@ -64,6 +64,9 @@ def holds(later: Any, earlier: Any) -> bool:
 def content(path: Path) -> Any:
     if path.suffix == ".toml":
         return tomllib.loads(path.read_text())
+    if path.name == "record.json":  # It lists the folder's files, and a later release may add some.
+        record = json.loads(path.read_text())
+        return record | {"files": dict.fromkeys(record.get("files", []), True)}
     return json.loads(path.read_text()) if path.suffix == ".json" else path.read_bytes()
 
 
