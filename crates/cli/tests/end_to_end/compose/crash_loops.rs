@@ -132,3 +132,16 @@ fn a_slow_loop_with_a_fault_in_each_run_is_no_pass() {
         with_faults(&String::from_iter([10, 110, 210, 310].map(|it| format!("{{at = '{it}s', relaunch = 'db'}},"))));
     app_and_tests("sleep 100; exit 2", "sleep 380").ends(&faults, "incomplete", "app keeps exiting with 2");
 }
+
+#[test]
+fn a_loop_that_needs_the_tests_is_not_cleared_by_their_end() {
+    let app =
+        "mkdir /lock && sync && sleep 1d; sleep 2; timeout 1 wget -qO/dev/null tests/hostname && exit 2; sleep 1d";
+    let scratch = app_and_tests(app, "httpd -h /etc; sleep 40");
+    scratch.ends(&with_faults("{at = '5s', relaunch = 'app'}"), "incomplete", "app keeps exiting with 2").ends(
+        &with_faults("{at = '5s', relaunch = 'app', drawn = true}"),
+        "untried",
+        "only after they had ended",
+    );
+    scratch.lockstep(&["replay", "out/e"]).exits(1);
+}

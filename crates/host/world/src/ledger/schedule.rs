@@ -16,7 +16,8 @@ impl World {
         });
         // A loop that has outlived its faults may be real, so a random fault does not excuse it.
         let cause = cause_of(self.lives.iter().any(Life::has_met_draw) && !self.doubts_a_loop(), Cause::Unchecked);
-        let recovery = untried.or(self.crash_loop()).filter(|_| self.waiver_of_format().is_none());
+        let own_loop = self.trial().and_then(|trial| trial.own_loop.clone());
+        let recovery = untried.or(self.crash_loop()).or(own_loop).filter(|_| self.waiver_of_format().is_none());
         of_plan.into_iter().chain(recovery.map(|why| debt(cause, why)))
     }
 

@@ -167,6 +167,16 @@ impl World {
         })
     }
 
+    /// Why a recovery after the verdict would prove nothing, if a service is looping by itself.
+    pub(super) fn own_loop(&self) -> Option<String> {
+        let (member, Errors { last_code, .. }) = self.errors().find(|(_, errors)| errors.loops_by_itself())?;
+        let name = &self.plan.names[usize::from(member)];
+        Some(format!(
+            "{name} keeps exiting with {last_code} while the verdict members run, and recovered only after they had ended: \
+            make the run last until it has recovered, or give it `may_crash = true`"
+        ))
+    }
+
     /// The end of a `duration` and a [trial](super::trial) wait while there is one. Nothing would boot one that has switched itself off.
     pub(in super::super) fn first_unrecovered(&self) -> Option<u16> {
         let mut watched = self.errors().filter(|(_, errors)| errors.is_watched()).map(|(member, _)| member);

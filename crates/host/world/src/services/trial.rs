@@ -3,8 +3,8 @@
 //! failed.
 //! What becomes of the others does not count.
 //!
-//! The verdict members have ended by then, and a service may need them. So a trial can clear any service, but fails only one that
-//! was looping by itself while they ran.
+//! The verdict members have ended by then. A service may need them, or may crash only on their requests. So a trial can only
+//! fail a service that was looping by itself while they ran, and can only clear any other.
 
 use super::{
     super::{life::Life, verdict::Failure},
@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 pub struct Trial {
     /// What else the schedule required at the verdict. Undoing the faults neither meets that nor adds to it.
     pub debts: Vec<Claim>,
+    /// Why the run cannot pass even if every service recovers.
+    pub own_loop: Option<String>,
 }
 
 /// The state of a service that a trial can only clear.
@@ -67,7 +69,8 @@ impl World {
             && self.awaits_trial()
             && let Some(done_ns) = self.verdict_ns()
         {
-            self.services.trial = Some(Trial { debts: self.debts_of_plan(done_ns) });
+            let own_loop = self.own_loop().filter(|_| !self.tries_every_error());
+            self.services.trial = Some(Trial { debts: self.debts_of_plan(done_ns), own_loop });
             if !self.tries_every_error() {
                 for errors in self.services.states.iter_mut().map(|state| &mut state.errors) {
                     if !errors.may_be_looping() {
