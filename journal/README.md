@@ -351,6 +351,7 @@ These notes record runs and trials, and decide little. Their figures are of thei
 - [An operator's test of the new store, and a second opinion on its tests](testing-one-truth.md)
 - [Checking teams and moves, a failure in CI, and second opinions](checking-teams-and-moves.md)
 - [A newcomer follows the manual](newcomer-trials.md). Where two models that had only the manual stumbled, and each rewrite.
+- [Does what users have of 0ff946fc still work?](upgrading-from-0ff946fc.md)
 - [Does what users have of 4f9a60a0 still work?](upgrading-from-4f9a60a0.md)
 - [Finding the tests that fail by chance](tests-that-fail-by-chance.md). Loops on crowded cores, and the failures that remain unexplained.
 - [Tests on a starved machine](tests-on-a-starved-machine.md). Why ten tests failed on a VM that lost most of its CPU time.

@@ -58,7 +58,7 @@ A typed file cannot say `version = 4`: the key is refused, and only the heading 
 
 ## What a wait can prove
 
-The wait after the verdict runs in a world with no tests. If the service recovers there, it is sound. If it does not, it is broken or it needs the tests, and 59f76a03 called both a `fail`.
+The wait after the verdict runs in a world with no tests. If the service recovers there, it is sound or [it crashes only on their requests](bugs/loop-under-the-tests-load-passes.md). If it does not, it is broken or it needs the tests, and 59f76a03 called both a `fail`.
 
 | option, weighed on paper | verdict |
 |---|---|

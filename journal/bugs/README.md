@@ -55,6 +55,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [loop-under-the-tests-load-passes](loop-under-the-tests-load-passes.md) | A crash loop that needs the tests' requests passes (narrowed) | verdicts | false pass | open |
 | [make-does-not-see-a-folders-time](make-does-not-see-a-folders-time.md) | `make` in a member does not see a folder's time | images | false pass | open |
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | searches | false pass | open |
 | [short-job-after-a-sleep-reads-short](short-job-after-a-sleep-reads-short.md) | A short job after a sleep reads short (open) | time | false pass | open |
@@ -68,6 +69,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [free-wait-that-counts-its-rounds-differs](free-wait-that-counts-its-rounds-differs.md) | With free computing, a wait that counts its rounds gives another digest each time | replays | wrong answer | open |
 | [go-tests-log-line-is-listed-as-a-failure](go-tests-log-line-is-listed-as-a-failure.md) | A Go test's log line is listed as a failure | causes | wrong answer | open |
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (narrowed) | time | wrong answer | open |
+| [old-junit-file-behind-a-system-link-is-the-cause](old-junit-file-behind-a-system-link-is-the-cause.md) | An old JUnit file behind a link of the host is the cause | causes | wrong answer | open |
 | [patched-calls-fail-a-self-check](patched-calls-fail-a-self-check.md) | A program that checked its own code saw patched calls (narrowed) | kernel | wrong answer | open |
 | [power-loss-spares-a-partly-shared-folder](power-loss-spares-a-partly-shared-folder.md) | A power loss spares a folder of which another service mounts a part | compose | wrong answer | open |
 | [profile-puts-all-time-on-clock-readings](profile-puts-all-time-on-clock-readings.md) | A profile puts all of a loop's time on its clock readings | time | wrong answer | open |
