@@ -121,7 +121,7 @@ def holds_keep_real_time(cluster: Cluster, trace: Trace) -> Iterator[str]:
 
 def entering_is_reported(cluster: Cluster, trace: Trace) -> Iterator[str]:
     if any(replies(cluster, "exec", "forward", "stream")) and not trace.evidence["not_replayable"]:
-        yield "a caller entered it, and its record gives no reason why it cannot be replayed"
+        yield "a client entered it, and its record gives no reason why it cannot be replayed"
 
 
 def sessions_replay(cluster: Cluster) -> Iterator[str]:

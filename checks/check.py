@@ -2,13 +2,14 @@
 
 import argparse
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
 import caller_rules
 import farm_rules
+import feature_rules
 import guest_rules
 import history
 import run_rules
@@ -16,7 +17,7 @@ import sweep_rules
 import team_rules
 import trunk_rules
 from guest_rules import Trace
-from history import Batch, Cluster, Edited, Entry, Replay, Resources
+from history import Batch, Cluster, Edited, Entry, Featured, Replay, Resources
 
 GUEST_RULES = [
     guest_rules.readings_rise,
@@ -69,6 +70,16 @@ BATCH_RULES = [
     run_rules.no_attempt_fails_by_itself,
     run_rules.outage_costs_no_attempt,
 ]
+FEATURE_RULES = [
+    feature_rules.aimed_faults_hit_their_role,
+    feature_rules.actions_run_once_and_are_undone,
+    feature_rules.names_follow_their_faults,
+    feature_rules.resets_are_felt,
+    feature_rules.policies_restart_as_stated,
+    feature_rules.histories_are_judged_rightly,
+    feature_rules.evidence_is_its_own,
+    feature_rules.checkpoints_lose_nothing,
+]
 SEARCH_RULES = [
     run_rules.search_finds_the_bug,
     run_rules.search_keeps_its_findings,
@@ -93,7 +104,7 @@ TRUNK_RULES = [
 MUST_BE_SEEN = ["warps", "timers", "packets", "flushes", "planned faults", "replays", "searches", "free runs repeated"]
 MUST_BE_SEEN += [f"verdicts: {outcome}" for outcome in ("pass", "fail", "timeout", "incomplete", "untried")]
 MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "stream", "cp", "replay", "logs")]
-MUST_BE_SEEN += ["acknowledgements", "branches of a trunk that an earlier batch booted"]
+MUST_BE_SEEN += ["acknowledgements", "branches of a base run that an earlier batch booted"]
 MUST_BE_SEEN += ["batches collected", "batches told to cancel", "removed batches", "removed clusters"]
 MUST_BE_SEEN += ["requests of teams", "revoked tokens", "full caps", "full farms", "calls: moved", "calls: save"]
 """A record without one of these would pass some rule for lack of evidence."""
@@ -125,7 +136,13 @@ class Checker:
         if entry["kind"] == "cluster":
             self._judge_cluster(entry)
         elif entry["kind"] == "batch":
-            self._judge_batch(entry)
+            self._judge_batch(entry, BATCH_RULES)
+        elif entry["kind"] == "featured":
+            self._judge_featured(entry)
+        elif entry["kind"] == "suite":
+            self.seen["tests in forks of their own"] += len(entry["reports"])
+            self._apply(feature_rules.each_test_has_its_verdict, entry["id"], entry)
+            self._apply(feature_rules.each_test_has_its_own_fork, entry["id"], entry)
         elif entry["kind"] == "replay":
             self._judge_replay(entry)
         elif entry["kind"] == "search":
@@ -235,8 +252,8 @@ class Checker:
         self.seen["branches of edited scenarios"] += len(edited["runs"])
         for runs in trunk_rules.by_boot(edited).values():
             kept = sum(run["number"] != runs[0]["number"] for run in runs)
-            self.seen["branches of a trunk that an earlier batch booted"] += kept
-            self.seen["kept trunks on several hosts"] += (
+            self.seen["branches of a base run that an earlier batch booted"] += kept
+            self.seen["cached base runs on several hosts"] += (
                 bool(kept) and len({str(r["report"]["hosts"]) for r in runs}) > 1
             )
             self._note_worst("branches at most from one boot", len(runs))
@@ -251,10 +268,18 @@ class Checker:
         )
         self._apply(run_rules.replays_are_exact, report["name"], replay)
 
-    def _judge_batch(self, batch: Batch) -> None:
+    def _judge_featured(self, featured: Featured) -> None:
+        batch = featured["batch"]
+        # A report lists an aimed fault and then each member that it hit, which `aimed_faults_hit_their_role` judges.
+        self._judge_batch(batch, [rule for rule in BATCH_RULES if rule is not run_rules.planned_faults_happen])
+        self.seen.update(f"features: {it['report']['name'].split('.')[0]}" for it in run_rules.last_verdicts(batch))
+        for rule in FEATURE_RULES:
+            self._apply(rule, batch["id"], featured)
+
+    def _judge_batch(self, batch: Batch, rules: Sequence[Callable[[Batch], Iterator[str]]]) -> None:
         self.seen["batches collected"] += "collected" in batch
         self.seen["batches told to cancel"] += batch["cancelled_at"] is not None
-        for rule in BATCH_RULES:
+        for rule in rules:
             self._apply(rule, batch["id"], batch)
         self._apply(run_rules.runs_are_replayable, batch["id"], batch, self.faults)
         self._apply(farm_rules.only_sick_hosts_are_blamed, batch["id"], batch, self.faults)
@@ -270,12 +295,13 @@ class Checker:
             if report["attempts"] == 1:
                 trunks[verdict["episode"], verdict["repeat"], report["seed"]].add(str(report["hosts"]))
             if report["outcome"] in ("pass", "untried") and verdict["cluster"] in batch["deeds"]:
-                self.seen.update(f"drawn faults: {effect}" for effect in sweep_rules.effects(batch, verdict).values())
+                self.seen.update(f"random faults: {effect}" for effect in sweep_rules.effects(batch, verdict).values())
             self.seen["planned faults"] += len(report["faults"])
             self.seen[f"verdicts: {report['outcome']}"] += 1
+            self.seen["runs resumed from a checkpoint"] += bool(report.get("resumed_at_seconds"))
             self.seen["attempts lost and run again"] += len(report["retries"])
             self._note_worst("attempts at most for one episode", report["attempts"])
-        self.seen["trunks on several hosts"] += sum(len(hosts) > 1 for hosts in trunks.values())
+        self.seen["base runs on several hosts"] += sum(len(hosts) > 1 for hosts in trunks.values())
 
 
 def main() -> int:

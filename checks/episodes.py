@@ -279,7 +279,7 @@ class Episodes:
             save="true" if flaw == "none" else "touch /torn",
             mute=f'"{BUG}"' if flaw == "muted" else "",
         )
-        return self._write("searched", text)
+        return self.write("searched", text)
 
     def trivial(self) -> Episode:
         return self._plain("trivial", "pass", '[[member]]\nname = "only"\ncommand = ["echo", "done"]\nverdict = true')
@@ -296,14 +296,14 @@ class Episodes:
 
     def drawn(self) -> Episode:
         """It prints random bytes that name its boot."""
-        return Episode(self._write("drawn", DRAWN), {"drawn.only": "pass"})
+        return Episode(self.write("drawn", DRAWN), {"drawn.only": "pass"})
 
     def private(self, secret: str) -> Episode:
         (self.folder / "private").write_text(secret)
         return self._plain("private", "pass", PRIVATE)
 
     def sleeper(self, name: str, top: str = "") -> Path:
-        return self._write(name, f'{top}\n[[member]]\nname = "only"\ncommand = ["sleep", "3000"]\nverdict = true')
+        return self.write(name, f'{top}\n[[member]]\nname = "only"\ncommand = ["sleep", "3000"]\nverdict = true')
 
     def long_lived(self, name: str, hours: int) -> Episode:
         """A cluster to work with. Its limit bounds its output when faults leave it running free."""
@@ -357,21 +357,21 @@ env = {{ PEERS = "{" ".join(PROBES)}", TRANSPORT = "{setup["transport"]}", {timi
 files = {{ "/probe.py" = "{PROBE}", "/payload" = "{setup["payload"]}" }}
 verdict = true
 {end}"""
-        return Episode(self._write(name, text), outcomes, setup)
+        return Episode(self.write(name, text), outcomes, setup)
 
     def _sweep(self, name: str, top: str, seed: int) -> Episode:
         top += f"\nspread = {self.draw.randint(1, min(self.hosts, 2))}" if self.draw.random() < 0.3 else ""
         text = SWEEP.format(top=top, witness=WITNESS, seed=seed, count=SWEEP_BRANCHES)
-        return Episode(self._write(name, text), {f"{name}.sweep-{index}": "pass" for index in range(SWEEP_BRANCHES)})
+        return Episode(self.write(name, text), {f"{name}.sweep-{index}": "pass" for index in range(SWEEP_BRANCHES)})
 
     def _bystander(self, name: str, outcome: str, script: str, top: str = "", more: str = "") -> Episode:
         top += f"\nspread = {self.draw.randint(1, min(self.hosts, 2))}"
         return self._plain(name, outcome, BYSTANDER.format(top=top, script=script, more=more))
 
     def _plain(self, name: str, outcome: str, text: str) -> Episode:
-        return Episode(self._write(name, text), {name: outcome})
+        return Episode(self.write(name, text), {name: outcome})
 
-    def _write(self, name: str, text: str) -> Path:
+    def write(self, name: str, text: str) -> Path:
         path = self.folder / f"{name}.toml"
         path.write_text(text)
         return path

@@ -27,7 +27,16 @@ class Farm:
     """A lone controller on a folder has only `--data`, as under `lockstep up`."""
 
     def __init__(
-        self, binary: str, folder: Path, token: str, *, agents: int, cores: int | None, controllers: int, store: str
+        self,
+        binary: str,
+        folder: Path,
+        token: str,
+        *,
+        agents: int,
+        cores: int | None,
+        controllers: int,
+        store: str,
+        checkpoints: bool,
     ) -> None:
         # Without an address of its own, a bridge takes another whenever a port comes or goes.
         switch = "link add switch up address 02:00:00:00:00:02 type bridge"
@@ -69,6 +78,7 @@ class Farm:
             node.command = [binary, "agent", f"--token={token}", f"--data={node.data}", f"--name={node.name}"]
             node.command += [f"--server={','.join(self.servers)}", "--cache=64KiB"]
             node.command += [f"--cores={cores}"] if cores else []
+            node.command += ["--checkpoint-every=3s"] if checkpoints else []
         for node in self.controllers + self.agents:
             node.start()
 

@@ -108,6 +108,36 @@ class Batch(TypedDict):
     stuck: str | None
 
 
+Lines = list[tuple[int, str, str]]
+"""What members printed: the cluster time, the member and the text."""
+
+
+class Featured(TypedDict):
+    """A batch of the episodes in `features.py`."""
+
+    kind: Literal["featured"]
+    calm: bool
+    batch: Batch
+    lines: dict[str, Lines]
+    """By cluster."""
+    files: dict[str, dict[str, str]]
+    """Each cluster's evidence and `results`, by path."""
+    must_resume: bool
+    """Its host was killed after a checkpoint."""
+
+
+class Suite(TypedDict):
+    """One `lockstep test` with a fork for each test."""
+
+    kind: Literal["suite"]
+    id: str
+    code: int | None
+    reports: list[Json]
+    printed: dict[str, str]
+    """What each test printed, by its report's name."""
+    stuck: str | None
+
+
 class Results(TypedDict):
     """A folder of results."""
 
@@ -309,7 +339,7 @@ class Resources(TypedDict):
     strays: list[str]
 
 
-Work = Cluster | Batch | Replay | Search | Retry | Edited | Removal | Reference
+Work = Cluster | Batch | Featured | Suite | Replay | Search | Retry | Edited | Removal | Reference
 Teamwork = Access | Revocation | Capped | Weighed
 Entry = Work | Teamwork | Fault | Crash | Reread | WrongStore | Takeover | Traffic | Resources
 

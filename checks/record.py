@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import features
 import resources
 from backups import go_back
 from batches import Submission, run_reference
@@ -47,14 +48,14 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=60, help="how long each round of faults lasts")
     add("--rounds", type=int, default=1, help="leaks are measured after each")
     add("--seed", type=int, default=0)
-    add("--batches", type=int, default=2, help="callers that submit batches")
-    add("--sessions", type=int, default=2, help="callers that step, fork, hold and enter clusters")
+    add("--batches", type=int, default=2, help="clients that submit batches")
+    add("--sessions", type=int, default=2, help="clients that step, fork, hold and enter clusters")
     add("--no-teams", action="store_true", help="teams work only while there are no faults")
     add("--no-moves", action="store_true", help="clusters are moved and saved only while there are no faults")
     add("--bulk", type=int, default=2100, help="the size of one batch in each round of faults, to fill several chunks")
     add("--episode", type=Path, action="append", default=[], help="also run this file now and then")
     add("--agents", type=int, default=4, help="how many to start, or with --server to wait for")
-    add("--cores", type=int, help="of each agent. With few, a trunk's branches reach other hosts")
+    add("--cores", type=int, help="of each agent. With few, a base run's branches reach other hosts")
     add("--server", help="use this farm, with LOCKSTEP_TOKEN, and leave faults to whoever runs it: URL,URL,...")
     add("--controllers", type=int, default=3)
     add("--store", choices=["folder", "s3"], default="folder")
@@ -67,6 +68,7 @@ def parse_arguments() -> argparse.Namespace:
         help="the share of faults that outlast a host's lease",
     )
     add("--no-sickness", action="store_true", help="no host lacks a file, stalls, or is slow, starved or wrong")
+    add("--no-features", action="store_true", help="leave out the load of features.py, and frequent checkpoints")
     return parser.parse_args()
 
 
@@ -125,6 +127,8 @@ class Recorder:
             episodes += [*source.hard_to_replay(), source.drawn(), source.private("reference"), source.summed()]
             episodes += Scenario(source.folder, None, None, source.draw).with_each_outcome()
             episodes += [] if self.options.server else source.helped(TOOLS / "helper")
+            if not self.options.no_features:
+                episodes += [*features.episodes(source), features.long_episode(source)]
         self.emit(run_reference(self.client.binary, episodes, self.options.agents, source.folder / "out"))
 
     def batch(self, calm: bool) -> None:
@@ -183,6 +187,26 @@ class Recorder:
         source.draw.shuffle(folders)
         for folder in {folder.name.split(".")[0]: folder for folder in folders}.values():
             self.emit(replay(self.client, folder, source.draw.randint(1, source.hosts)))
+        shutil.rmtree(source.folder)
+        time.sleep(source.draw.uniform(0, 2))
+
+    def feature(self, calm: bool, is_long: bool, farm: Farm | None = None) -> None:
+        """The long episode runs once for each agent. With `farm`, it runs once, and its host is killed."""
+        name, source = self.new_work()
+        episodes = [features.long_episode(source)] if is_long else features.episodes(source)
+        batch = Submission(self.client, name, episodes, self.options.agents if is_long and not farm else 1)
+        if farm:
+            self.emit(features.kill_after_checkpoints(farm, batch))
+        self.emit(features.run(batch, calm, source.folder / "out", self.removals) | {"must_resume": bool(farm)})
+        reports = batch.entry.get("collected", [])
+        resumed = [report for report in reports if report.get("resumed_at_seconds")]
+        for report in resumed if is_long else source.draw.sample(reports, min(3, len(reports))):
+            self.emit(replay(self.client, Path(report["folder"]), source.draw.randint(1, source.hosts)))
+        shutil.rmtree(source.folder)
+
+    def suite(self) -> None:
+        name, source = self.new_work()
+        self.emit(features.run_suite(self.client, name, source, self.removals))
         shutil.rmtree(source.folder)
         time.sleep(source.draw.uniform(0, 2))
 
@@ -272,6 +296,9 @@ class Recorder:
             threads += [self.thread(partial(job, calm), again) for job in (self.trespass, self.fill_cap)]
         if not calm and not self.options.no_moves:
             threads.append(self.thread(partial(self.session, calm, Session.moving), again))
+        if not self.options.no_features:
+            threads += [self.thread(partial(self.feature, calm, is_long), again) for is_long in (False, True)]
+            threads.append(self.thread(self.suite, again))
         if self.options.bulk and not calm:
             threads.append(self.thread(self.bulk))
         if faults:
@@ -331,6 +358,8 @@ class Recorder:
                     self.emit(Traffic(kind="traffic", calm=number == 0, requests=farm.store.control("traffic")))
                 self.thread(lambda: self.measure(farm)).join()
             print(time.strftime("%T"), f"round {number} of {self.options.rounds} is over", flush=True)
+        if farm and not self.options.no_features:
+            self.thread(lambda: self.feature(False, True, farm)).join()
         if farm and len(farm.controllers) > 1:
             self.thread(lambda: self.depose(farm)).join()
         if farm:
@@ -363,6 +392,7 @@ def main() -> int:
             cores=options.cores,
             controllers=options.controllers,
             store=options.store,
+            checkpoints=not options.no_features,
         )
         client = Client(binary, farm.servers, token)
     os.environ.pop("LOCKSTEP_SERVER", None)

@@ -60,7 +60,7 @@ def stray_results(farm: Farm) -> list[str]:
     }
     names = sorted(name for name in stored - trunks if re.match("v1/(?!files/).*/", name))
     found = [f"{len(names)} results are left, such as {names[:5]}"] if names else []
-    return found + ([f"{len(trunks)} trunks are stored"] if len(trunks) > MOST_TRUNKS else [])
+    return found + ([f"{len(trunks)} base runs are stored"] if len(trunks) > MOST_TRUNKS else [])
 
 
 def is_pending_deletion(key: str) -> bool:

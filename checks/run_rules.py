@@ -219,7 +219,7 @@ def retry_tells_a_fix(retry: Retry) -> Iterator[str]:
         return
     before, after, conclusion = retried["before"], retried["after"], retried["conclusion"]
     if conclusion not in ("fixed" if retry["mended"] else "still_fails", "no_verdict", "too_seldom"):
-        yield f"the programs were {'mended' if retry['mended'] else 'the same'}, and it gave {retried}"
+        yield f"the programs were {'fixed' if retry['mended'] else 'the same'}, and it gave {retried}"
     if conclusion == "fixed" and (after["passed"] < retry["runs"] or not before["failed"]):
         yield f"it gave {retried} for {retry['runs']} runs"
     if retry["code"] != {"fixed": 0, "no_verdict": 3, "too_seldom": 3}.get(conclusion, 1):

@@ -52,7 +52,7 @@ def sicken(farm: Farm, client: Client, node: Node, action: str, seconds: float, 
     `probe` runs a batch on which a sickness shows.
     """
     # Only a majority that answers can close a host.
-    _await_hosts(client, lambda hosts: not any(hosts.values()), "a sound host is not open")
+    _await_hosts(client, lambda hosts: not any(hosts.values()), "a healthy host is not open")
     helper = node.own(TOOLS) / "helper"
 
     def is_named(hosts: dict[str, str | None]) -> bool:

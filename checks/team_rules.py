@@ -73,4 +73,4 @@ def weights_hold(weighed: Weighed) -> Iterator[str]:
     """Each run slot went to the team with the fewest clusters for its weight."""
     for (weight, held), (other_weight, other_held) in permutations(weighed["teams"], 2):
         if (held - 1) * other_weight > other_held * weight:
-            yield f"a weight of {weight} got {held} places, and one of {other_weight} got {other_held}"
+            yield f"a weight of {weight} got {held} run slots, and one of {other_weight} got {other_held}"
