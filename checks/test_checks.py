@@ -20,7 +20,7 @@ from run_rules import CANCELLED, FORCED
 from sweep_rules import effects
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
-SHORT += ["--only=^(?!spoil-trunks)"]
+SHORT += ["--only=^(?!spoil-trunks)", "--no-features"]
 FARMS = {"s3": ["--store=s3", "--no-sickness"], "folder": ["--store=folder", "--no-sickness"]}
 FARMS["lone"] = ["--store=folder", "--controllers=1"]
 SECOND = 10**9
