@@ -3,7 +3,7 @@
 A program that followed that release's manual must go on working, but for the changelog's upgrade steps, and all that it stored must open whole.
 A model checked both with 0ff946fc's own binary and tree, against a release build of about 84c89374. It had six cores, shared with other work, so no time here is a measurement.
 
-The check found no loss and no changed verdict. It found one upgrade step that the changelog lacked, [one false pass](bugs/loop-under-the-tests-load-passes.md) and [one wrong cause](bugs/old-junit-file-behind-a-system-link-is-the-cause.md). 0ff946fc has that false pass too.
+The check found no loss and no changed verdict. It found one upgrade step that the changelog lacked, [one false pass](bugs/loop-under-the-tests-load-passes.md) and [one wrong cause](bugs/old-junit-file-behind-a-system-link-is-the-cause.md). 0ff946fc has that false pass too. The runs below came before ec39718c narrowed it.
 
 ## Examples
 
@@ -13,10 +13,11 @@ No file was changed. Each run had an empty cache and its own `--seed`, counted f
 |---|---|---|
 | the 14 that must pass outside `kubernetes/`, with `retries`, and `compose` with `--duration 20s` | 20 | all 280 runs passed |
 | `leases/unfenced.toml` | 20 | each exited with 1 for the lost update |
-| the nine of `kubernetes/` that have drivers, seven of them on the kubeadm cluster of shell scripts | 4 | all 36 passed |
+| the nine of `kubernetes/` that have drivers, seven of them on the kubeadm cluster of shell scripts | 5 | all 45 passed |
 | `pytest examples/kubernetes`, on `cluster.toml` | only 1 | its three tests passed |
 | `profile.toml`, which computes for minutes and has no faults | only 1 | it passed |
-| the nine hunts, with `search --first` | only 1 or 2 | each found a failure |
+| the four hunts of NATS and Redis, with `search --first` | only 5 or 6 | all 23 searches found a failure |
+| the three hunts of etcd, `statefulset` and `kubelet` | only 1 | each found a failure |
 
 `etcd-alone` and `etcd-locks` found nothing in their first two minutes, which gave them 217 and 35 branches. With the same seed and more time, they found a failure in branches 822 and 99.
 The programs of the shell cluster were already on the machine, from a nearly identical `install.sh`, so that script was not run.
@@ -58,6 +59,7 @@ Of 0ff946fc's 177 Python tests, 145 pass unchanged with today's client, and 17 m
 The job was `zones.toml`, outside the checkout. It has three control planes, three workers, a load balancer and a test, and one zone loses power.
 
 The package of `scripts/deb` went into a root of its own. As `nobody`, with an empty home, its program passed `doctor`, built the nodes' image and passed the job.
+`cargo install --locked --git` built 76ac6cbf from nothing. That program passed `doctor` and the job too, as the same user, and so with the nodes' image already built.
 
 pip installed the Python client from a git URL into a new virtual environment, and all the Python runs above used that copy.
 
