@@ -828,6 +828,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [search-kills-the-registry](search-kills-the-registry.md) | A search of a Kubernetes episode killed the registry | kubernetes | wrong answer | fixed |
 | [search-through-the-api-hits-the-registry](search-through-the-api-hits-the-registry.md) | A search that came through the API could hit the registry | kubernetes | wrong answer | fixed |
 | [shutdown-of-a-kubernetes-node-kills-its-pods](shutdown-of-a-kubernetes-node-kills-its-pods.md) | A shutdown of a Kubernetes node killed its pods | kubernetes | wrong answer | fixed |
+| [time-before-1970-stops-a-test](time-before-1970-stops-a-test.md) | A time before 1970 stopped a test | kubernetes | wrong answer | fixed |
 | [url-is-never-fetched-again](url-is-never-fetched-again.md) | A URL that was in use was never fetched again | kubernetes | wrong answer | fixed |
 | [virtual-environment-behind-a-link-did-not-run](virtual-environment-behind-a-link-did-not-run.md) | A virtual environment behind a link did not run | kubernetes | wrong answer | fixed |
 | [watch-fails-on-the-examples-old-etcd](watch-fails-on-the-examples-old-etcd.md) | Watches failed on the example's old etcd | kubernetes | wrong answer | fixed |

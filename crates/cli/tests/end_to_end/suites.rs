@@ -385,6 +385,13 @@ fn make_sees_the_times_of_folders_and_parts_of_a_second() {
 }
 
 #[test]
+fn a_project_may_have_times_from_before_1970() {
+    let scratch = Scratch::project("", &[("Makefile", "all: old\n\tfalse"), ("all", ""), ("old/file", "")]);
+    scratch.shell("touch -d '1969-12-01 00:00:00.5' project/old/file project/old");
+    scratch.test(&["--", "make"]).exits(0);
+}
+
+#[test]
 fn a_virtual_environment_works_through_a_link() {
     let mut scratch = Scratch::project("", &[("empty", "")]);
     scratch.shell(

@@ -20,7 +20,7 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 use walkdir::WalkDir;
 
@@ -148,8 +148,10 @@ impl<'a> Supplier<'a> {
                 let below = entry.path().strip_prefix(copy).expect("the walk began there");
                 let place = PathBuf::from_iter(Path::new(path).iter().chain(below)).into_os_string().into_string();
                 if let (Ok(place), false) = (place, found.is_symlink()) {
-                    newest = newest.max(found.modified()?);
-                    times.extend((found.is_dir() || found.mtime_nsec() != 0).then_some((place, found.modified()?)));
+                    // Neither the list nor an upload can hold an earlier time.
+                    let time = found.modified()?.max(UNIX_EPOCH);
+                    newest = newest.max(time);
+                    times.extend((found.is_dir() || found.mtime_nsec() != 0).then_some((place, time)));
                 }
             }
         }
