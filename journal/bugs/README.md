@@ -79,6 +79,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | time | wrong answer | open |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | assertions | wrong answer | open |
 | [balancer-leaves-a-new-connection-hanging](balancer-leaves-a-new-connection-hanging.md) | `kubectl exec` can hang after a control plane is lost | kubernetes | hang | open |
+| [drain-sends-a-fork-to-a-host-that-is-too-small](drain-sends-a-fork-to-a-host-that-is-too-small.md) | A drain sends a fork to a host that is too small | moves | slow | open |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | time | slow | open |
 | [batch-counts-a-skipped-test-as-passed](batch-counts-a-skipped-test-as-passed.md) | A farm counts a skipped test as passed | kubernetes | lesser | open |
 | [start-of-a-saved-cluster-is-refused-once](start-of-a-saved-cluster-is-refused-once.md) | `start` of a saved cluster is refused once | moves | lesser | open |
