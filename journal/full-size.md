@@ -80,7 +80,7 @@ The slowest 1% are 58 episodes, which took 232 to 341 s. For 46 of them that inc
 **They had more work, and started late.** Of the 44 episodes that ended after 505 s, 23 cut off one of three control planes, after which an API server [retries as fast as it can](last-wave.md).
 The suite has 147 such episodes. They took 193 s at the median, where others with three control planes took 129.
 
-The last three were placed by 305 to 315 s. Each then waited over a minute for its base run to be restored, and was moved once during its partition. No fault and no slow host was the cause.
+The last three were placed by 305 to 315 s. Each then waited over a minute for its base run, and was moved once during its partition. No fault and no slow host was the cause.
 
 ## What stands in the way
 
@@ -91,11 +91,11 @@ The first three are the 206 s between the run and its limit. The fourth is the l
 | from | to | what happened |
 |---|---|---|
 | 0 s | 32 s | The command read the 5,760 files, and packed and uploaded 382 MiB. It used 28 s of CPU time, on one core at a time. |
-| 32 s | about 60 s | The leader placed 1,920 clusters at once. It used two cores, and counted itself overloaded for 17 s up to 80 s, with delays of 5 to 6 s. Its open files rose from 272 to 8,402. |
-| about 60 s | 85 s | The files reached the hosts, and were unpacked. |
+| 32 s | about 50 s | The leader placed 1,920 clusters at once. It used nearly two cores, and counted itself overloaded for 17 s up to 80 s, with delays of 5 to 6 s. Its open files rose from 272 to 8,402. |
+| about 45 s | 85 s | The files reached the hosts, most of them after 60 s, and were unpacked. The hosts' cores were under 10% busy. |
 
 The spreading of files works: the hosts received 91 GiB, and the store's machines and the controller's sent under 2 GiB. The leader was not profiled this early, so we do not know what held it.
-**A controller that may open only 4,096 files would have run out.** Twenty hosts were full at 66 s, but that included a boot. Here the boots only began at 85 s.
+The controller was allowed 20,000 open files. Twenty hosts were full at 66 s, but that included a boot. Here the boots only began at 85 s.
 
 ### 2. The plan of boots gives way on a long queue
 
@@ -108,10 +108,10 @@ Those cores had nothing else to do at first. But it cost in three ways:
 
 - An episode with one control plane took 112 s with a boot of its own, and 69 s without. The boots that the long episodes waited for shared their hosts with seven others.
 - **The longest episodes ran last.** Short ones held all cores when the long ones' base runs were ready. The 1,800 with three control planes started at 285 s at the median, and only 197 before 200 s.
-- The boots were stored, though hardly any was wanted. **The store took 199 GiB,** of which results were about 35. It sent and took that at the time when the wanted snapshots had to travel.
+- **The store took 199 GiB.** By the trial's sizes, the results and the needed snapshots are about 75. Half of it came between 120 and 260 s, when the needed snapshots had to travel.
 
 A restore took **22 s at the median, 44 s at 90% and 89 s at most,** where on twenty hosts it took 5. There were 2,339, which is ten for each host, and agents dropped 1,913 cached base runs for room. From 190 to 270 s the cores computed for only 75 to 86% of the time.
-The store's VMs were 52 to 63% busy then, and four of them lost another fifth to other tenants. Agents gave up a signed URL 67 times because the bucket had moved nothing, and the leader carried 13 GiB, some of that for the command.
+The store's VMs were 52 to 63% busy then, and three of them lost another fifth to other tenants. Agents gave up a signed URL 67 times because the bucket had moved nothing, and the leader carried 13 GiB, some of that for the command.
 So a larger store might have hidden part of this cost. That was not isolated.
 
 The next thing to try is to pass over a shape's episodes all at once, so that the bound counts shapes. The three-control-plane episodes would then start first, which should also shorten the tail.
@@ -128,6 +128,28 @@ By the same arithmetic, 10,000 episodes need 8 to 10 minutes at the limit, and w
 
 ## What was not in the way
 
-- **The leader, once the first wave ran.** It used 560 s of CPU time and at most 978 MiB, and was overloaded for another 9 s. In 20 s of its busiest stretch, placing took 24% of its samples, and writing the catalog's entries as JSON 14%.
+- **The leader, once the first wave ran.** It used 560 s of CPU time and at most 978 MiB, and was overloaded for another 9 s. In 20 s of samples from 306 s on, placing took 24% of its time, and writing the catalog's entries as JSON 14%.
 - **Memory.** No host had less than 4.4 GiB available, and Linux killed nothing.
 - **Sick hosts.** None was lost or closed. Two were called starved, and their clusters moved. All 61 audits that had ended by 545 s found the same result.
+
+## Twenty hosts again
+
+Twenty such hosts then took up [two questions that were left open](whole-farm.md#the-questions-for-many-machines): whether this build reaches 0.9 of the hosts' own rates, and what it costs to lose two of them at peak.
+The build was the same, and SeaweedFS had two VMs. Alone, on 24 files of seed 65 and a temporary farm, the hosts gave 175 to 320 episodes an hour, and **5,187** in all.
+
+Both runs had the 480 files of seed 66, from an empty store and empty caches. **Each is one run,** and they came in this order. All 1,440 verdicts, with the hosts' own, were right.
+
+| run | seconds | the limit | episodes an hour | share of 5,187 | boots | moves | lost attempts | half and 90% of the hosts were done at |
+|---|---|---|---|---|---|---|---|---|
+| plain | 411 | 333 | 4,202 | **0.81** | 16 | 58 | 0 | 348, 376 |
+| two hosts are destroyed at 178 s | 368 | not counted | 4,701 | 0.91 | 15 that gave verdicts | 59 | 29 | 354, 366 |
+
+**The share of 0.9 is missed** in the plain run. Its last two episodes again cut off one of three control planes, and the last ran alone for 30 s.
+
+**The run that lost two hosts was the quicker one,** so two runs differ by more than the loss costs, and these cannot say what it costs. We did not find out why. Its median host was full at 42 s where the first run's was at 55, and it had no tail.
+The two hosts had 9.8% of the sum. The leader gave them up after 10 s, and their 29 episodes ran again, the last of them until 366 s. Slowing a host was not run.
+
+| the slowest 1% of episodes | their own seconds | the median |
+|---|---|---|
+| plain | 333, 236, 224, 217, 212 | 76 |
+| two hosts are destroyed | 266, 262, 233, 229, 226 | 75 |
