@@ -334,7 +334,7 @@ These notes record runs and trials, and decide little. Their figures are of thei
 
 - [What only 60 machines showed](sixty-machines.md). Two bugs that need machines that stall.
 - [The suite on many machines](many-machines.md). Twenty hosts did not give twenty times one host's rate.
-- [The suite at full size](full-size.md). Where the time goes when 1,920 cores run a cold suite of kubeadm episodes.
+- [The suite at full size](full-size.md). On 1,920 cores, 5,760 cold kubeadm episodes took 563 s against a limit of 357, and where the rest went.
 - [The farm at full size: S3, open batches, tiny files and faults](the-farm-at-full-size.md). With 1,000 mock hosts.
 - [Stalled callers on every route](stalled-callers-on-every-route.md). 2,000 stalled clients of one team.
 - [Leads about the store that were run, or left](leads-of-the-store.md)

@@ -18,7 +18,7 @@ Only the first was answered. Mending what the runs showed took the time that was
 ## The runs
 
 The hosts were 20 EPYC VMs of 8 vCPUs and 32 GiB, with tunnelled networks, at least 2 ms apart. They were unequal: alone they gave 140 to 270 episodes an hour, and **4,187** in all.
-One more had the controller, its store in a folder, and the command. **Full size is 60 hosts of 32 cores, which was not run.**
+One more had the controller, its store in a folder, and the command. Full size is 60 hosts of 32 cores, and [a later run](full-size.md) had that many cores.
 
 The suite was that of aad84e86, with 480 files and `--seed 21`, from an empty store and empty caches. A host's own rate is for 24 files of another seed, on a farm of that host alone, once.
 The agents were a release build of aad84e86's time with the agent's share of 4b37a5ba. The controller and the command were optimized development builds, with each row's changes on that same base.
