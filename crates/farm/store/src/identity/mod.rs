@@ -193,8 +193,8 @@ impl Identity {
                 "the store has no farm, and --new-farm names a future date; write today's date, as `date -I` does",
             )),
             Err(_) => Err(ErrorKind::Unavailable.because(format!(
-                "the store has no farm. A disk may not be mounted, the store's name may be wrong, or the store may \
-                 need a restore. To start a new farm there, add `--new-farm YYYY-MM-DD` with today's date{}",
+                "the store has no farm. Either a disk is not mounted, the store's name is wrong, or the store \
+                 needs a restore. To start a new farm there, add `--new-farm YYYY-MM-DD` with today's date{}",
                 if self.may_begin_until > SystemTime::UNIX_EPOCH { ". The date that you gave has expired" } else { "" }
             ))),
         }
@@ -325,8 +325,8 @@ pub fn refusal(sign: String, farm: FarmId, held: Option<FarmId>) -> Error {
         None => ("is missing or empty".to_owned(), "start anew"),
     };
     ErrorKind::Unavailable.because(format!(
-        "{sign}, but the store {store}. A disk may not be mounted, the store's name may be wrong, or the store may \
-         need a restore. To give up farm {farm} and {way_on}, add `--forget-farm {farm}`"
+        "{sign}, but the store {store}. Either a disk is not mounted, the store's name is wrong, or the store \
+         needs a restore. To give up farm {farm} and {way_on}, add `--forget-farm {farm}`"
     ))
 }
 
