@@ -24,6 +24,7 @@ The cheap loops found the most. A whole run takes ten minutes to try each test o
 
 - `a_shortage_in_which_an_agent_first_starts_costs_no_episode` once hung for 600 s. Its farm wrote its ninth entry after 75 s, not the usual 14, and then no other. The same script then passed over 500 runs, 300 of them thirty at a time on three cores.
   We guessed that `up` waits for an orphan after `SIGTERM`, but none was left, and the second farm had begun. The test waits for two lost attempts, so it also hangs if a leftover keeps the disk under the 32 MiB that a host needs. That was not shown.
+  It hung again much later, on crowded cores, and that time the cause was found: [a real bug](bugs/output-waits-for-itself-behind-the-reserve.md), which is fixed.
 - In `test_every_promise_holds_under_faults[s3]` an agent once died of `SIGKILL` with no fault aimed at it. Others were killing their own processes then, and ids were reused quickly, so a stale id is our guess.
 - At aad84e86 the long check on S3 saw one takeover of 6.075 s, against its bound of 6 s, after the leader was paused. Kubernetes' conformance tests filled all 32 cores meanwhile. Its 4,297 verdicts had no other breach. The bound was not changed.
 

@@ -1273,6 +1273,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | store | wrong answer | fixed |
 | [unmounted-reader-on-pre-upgrade-etcd-denies-batches](unmounted-reader-on-pre-upgrade-etcd-denies-batches.md) | With no mount, an etcd from before the upgrade was shown as the farm | store | wrong answer | fixed |
 | [upload-that-s3-cannot-read-counts-as-intact](upload-that-s3-cannot-read-counts-as-intact.md) | An upload that S3 could not read counted as intact | store | wrong answer | fixed |
+| [output-waits-for-itself-behind-the-reserve](output-waits-for-itself-behind-the-reserve.md) | An attempt's output waited for ever for the room that it held itself | store | hang | fixed |
 | [agent-upgraded-first-stays-down](agent-upgraded-first-stays-down.md) | An agent that was upgraded before its controller stayed down | store | hang | fixed |
 | [backup-of-a-busy-farm-from-afar-never-begins](backup-of-a-busy-farm-from-afar-never-begins.md) | A backup of a busy farm from afar never began | store | hang | fixed |
 | [changes-of-leader-spend-the-reserve-of-inodes](changes-of-leader-spend-the-reserve-of-inodes.md) | Changes of leader spend the log's reserve on a disk with no free inodes | store | hang | fixed |

@@ -208,12 +208,6 @@ impl Objects {
         folder.check_mounted().await
     }
 
-    async fn check_writable(&self) -> Result<()> {
-        let Some(folder) = &self.folder else { return Ok(()) };
-        folder.check_mounted().await?;
-        folder.fill_reserve().await.map_err(not_stored)
-    }
-
     /// Ends the writes that are under way. S3 would keep their parts, and charge for them, for ever.
     pub async fn abort_writes(&self) {
         self.stopping.cancel();

@@ -97,7 +97,6 @@ impl Objects {
         let objects = self.clone();
         let write = async move {
             let _turn = objects.budget.bodies.acquire().await;
-            objects.check_writable().await?;
             let pieces =
                 |piece_bytes| Pieces { objects: &objects, body, piece_bytes, rest: Bytes::new(), has_ended: false };
             match &objects.folder {
@@ -108,10 +107,12 @@ impl Objects {
         self.writes.spawn(write).await?
     }
 
-    /// On a full disk it reads the body to its end, to learn whether it could ever fit.
+    /// On a full disk it reads the body to its end, to learn whether it could ever fit. A disk is also full if it has no room
+    /// to refill the reserve, which comes first.
     async fn write_draft(&self, folder: &Folder, path: &Path, mut body: Pieces<'_>, can_be_remade: bool) -> Result<()> {
         let is_full = |error: &io::Error| error.kind() == io::ErrorKind::StorageFull;
-        let (mut draft, mut bytes) = (Ok(folder.draft(path.as_ref())), 0);
+        self.check_mounted().await?;
+        let (mut draft, mut bytes) = (folder.fill_reserve().await.map(|()| folder.draft(path.as_ref())), 0);
         let written = loop {
             let (piece, _room) = body.next().await?;
             bytes += piece.content_length() as u64;
@@ -178,6 +179,27 @@ mod tests {
     fn slow_store() -> Objects {
         let slowly = ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
         Objects::new(ThrottledStore::new(InMemory::new(), slowly), None)
+    }
+
+    /// The agent's copy of the object may be what fills the disk.
+    #[tokio::test]
+    async fn an_object_does_not_wait_for_ever_behind_a_reserve_that_has_no_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let objects = Objects::beside_agents(folder.path(), crate::DiskSharing::Lasting).unwrap();
+        std::fs::create_dir_all(folder.path().join("reserve")).unwrap();
+        std::os::unix::fs::symlink("/dev/full", folder.path().join("reserve/0")).unwrap();
+        objects.folder.as_ref().unwrap().size_reserve(0);
+        let write = || objects.write("output".into(), stream::iter([Ok(CHUNK[..].into())]).boxed(), true);
+        let last_refusal = async {
+            loop {
+                match write().await.unwrap_err().kind {
+                    ErrorKind::Unavailable => tokio::time::sleep(Duration::from_millis(100)).await,
+                    kind => break kind,
+                }
+            }
+        };
+        assert_eq!(tokio::time::timeout(Duration::from_secs(60), last_refusal).await, Ok(ErrorKind::StoreFull));
+        assert!(!folder.path().join("output").exists());
     }
 
     #[tokio::test(start_paused = true)]
