@@ -315,6 +315,7 @@ These notes record runs and trials, and decide little. Their figures are of thei
 - [What the fixes after 82a61bc cost](cost-of-the-fixes.md)
 - [What the fixes after 4f9a60a0 cost](cost-of-the-losses-mended.md)
 - [What the ledger and the guards cost](cost-of-the-ledger-and-the-guards.md). The fixes after 9b1f49ad.
+- [Figures for a29df731 and 0c2c8003, against 0ff946fc](fifth-release-figures.md). The suite, single episodes, forks and commands, and sixteen agents against one.
 
 ### Where the time goes
 

@@ -68,7 +68,7 @@ about 12% on etcd and Sentinel. Each new farm, such as that of a plain `lockstep
 `--slack 1ms` gains 9% on etcd, and a turn among sleepers takes 7 µs with 8 members and 24 µs with 250.
 
 [Preemption](../docs/internals/time.md#long-bursts) costs a program that computes alone up to 1% of its CPU time in C or Python, 5% in Node and 4 to 8% in Java. One that is interrupted every 2 ms
-loses 9 to 17% (`computing.py`). [Splits](../docs/internals/time.md#short-bursts) cost kubeadm 3% and ZooKeeper 2% with `cpus = 2`.
+loses 9 to 17% (`computing.py`). By its guest's clock, a program that chases pointers through a large heap has read up to 40% longer. [Splits](../docs/internals/time.md#short-bursts) cost kubeadm 3% and ZooKeeper 2% with `cpus = 2`.
 
 ## Booting once
 
