@@ -2,7 +2,7 @@
 
 These are all the runs behind [the performance page](../docs/reference/performance.md)'s suite, episodes, forks and commands. The suite's targets and the boot's are missed, no example is slower, and a Kubernetes cluster's snapshot is much larger.
 
-Each part ran on a VM with 32 vCPUs of an EPYC, 128 GiB and Linux 6.18, which ran nothing else. Each commit had its own release build and scripts. The commits took turns, the older first, with no warm-up.
+Each part ran on a VM with 32 vCPUs of an EPYC and 128 GiB, which ran nothing else. The suite's had Linux 6.18. Each commit had its own release build and scripts. The commits took turns, the older first, with no warm-up.
 The commits after these two change messages and fix bugs, and were not timed.
 
 ## The suite
