@@ -21,10 +21,23 @@ The reader was a model that wrote none of these changes. It took every commit af
 | 605d4adb | the long outside record | no | **Stricter.** Old batches keep all their rules. Only the new batches leave out `planned_faults_happen`, for which new rules stand in. The label that `MUST_BE_SEEN` requires changed together with its counter. The long form has more load, so a seed gives another record than before. |
 | 8a266928 | the short record | yes | **As strict.** `--no-features` leaves out exactly what 605d4adb added, with its frequent checkpoints. So CI runs none of the new rules. |
 | daa69546 | `.ci/run`, `scripts/test`, `nextest.toml` | yes | **As strict.** The same filters and suites run, and each failure still fails the run. The new override sets only a priority, so no time-out changed. The timed tests still run alone, and no build runs beside a test. A release build that fails now ends the script at once. The other Rust tests now share the cores with the Python suites, which is harder on both. |
+| ec39718c, 0d25fae0 and the other fixes | new tests | no | They change no line of an existing test. |
+| 0547ac02 | a message that two tests expect | yes | **As strict.** The message got its words back, and the tests are untouched. |
+
+The reader's own commits, 7fb4ff71, 79d88007 and 79a85b9c, add one test and two reproducers, and change none. Nobody else has read them.
+
+### A 404 for a lost warp log
+
+The long record broke `goes_on_or_fails` once. A client asked for a cluster's warp log while its agent was killed, and got 404 with "it was lost with the cluster's hosts".
+The recorder's author proposed that the rule allow this reply.
+
+**The proposal accepts one reply that the old rule refused, and is as strict on every promise that the rule checks.** The old rule was wrong there: no page promises that a warp log outlives its hosts,
+0ff946fc gives the same reply, and `tokens_have_their_rights` [already allows it](second-readings.md). The proposal requires that request, those words, a farm with faults, and `failed` as the next status.
+So a forgotten cluster, a 404 for a live one and any 500 still break the rule. The reader read the change and did not run it.
 
 ## The changes in behaviour
 
-The reader went through each fix's code, and ran a development build for those marked "run".
+The reader went through each fix's code, and tried those marked "run" as a user.
 
 | fix | | what it found |
 |---|---|---|
@@ -34,10 +47,11 @@ The reader went through each fix's code, and ran a development build for those m
 | a linked virtual environment | run | pytest passes through the link, and by the real path. |
 | `--only-failed` after `--brief` | run | It repeats exactly the failures, and is no pass of the whole. |
 | evicting base runs for a restore | run | It evicts all idle base runs, even for a cluster that can never fit. That costs only boots. [A `start` is refused once.](bugs/start-of-a-saved-cluster-is-refused-once.md) |
-| a crash loop that needs the tests | read | It only makes a branch `untried` whose run without random faults would be `incomplete`. |
-| `ONBUILD` | read | A `FROM` line with a variable now has every file compared, which can refuse a suite that passed. The manual says so. |
+| a crash loop that needs the tests | its test | It only makes a branch `untried` whose run without random faults would be `incomplete`. |
+| `ONBUILD` | its test | A `FROM` line with a variable now has every file compared, which can refuse a suite that passed. The manual says so. |
 | spread results, the limit on processes, a batch's last moves | read | Nothing new. [Drains still underestimate forks.](bugs/drain-sends-a-fork-to-a-host-that-is-too-small.md) |
-| the rewording, 6fa4a95c | read | No changed string feeds an id, a key or a parser. A search of all string literals for pieces of the old messages found no test that still expects one. |
+| the rewording, 6fa4a95c | read | No changed string feeds an id, a key or a parser. **The reader missed two tests that still expected "is not mounted".** Its search of all string literals for pieces of old messages listed both, but it dismissed them because other messages have those words. 0547ac02 fixed that. |
+| an output behind a full reserve, 0d25fae0 | read | Nothing. The check of the mount still comes first, and a reserve that cannot be filled still lets no write succeed. |
 
 **A cached install step cannot be stale through its folders' times,** since their order is in its key. But it often runs again in a fresh clone, as it did before.
 This is how often a clone had the same order of times as the clone before it, in 39 pairs:
