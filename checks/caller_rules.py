@@ -213,6 +213,13 @@ def disks_are_private(cluster: Cluster) -> Iterator[str]:
             yield f"the disk has {words[1:-1]}, and not {call['asked']['marks']}"
 
 
+def _is_lost_warp_log(cluster: Cluster, call: Call) -> bool:
+    """A warp log is only on its cluster's hosts. The reply must say so, and the next status must report the failure."""
+    states = [reply["state"] for it, reply in replies(cluster, "status") if it["began_ns"] >= call["ended_ns"]]
+    says_so = "has no warp log: it was lost with the cluster's hosts" in call["error"]
+    return call["op"] == "warps" and says_so and states[:1] == ["failed"] and not cluster["calm"]
+
+
 def goes_on_or_fails(cluster: Cluster) -> Iterator[str]:
     if cluster["stuck"]:
         yield f"it neither goes on nor is reported failed: {cluster['stuck']}"
@@ -220,6 +227,8 @@ def goes_on_or_fails(cluster: Cluster) -> Iterator[str]:
         yield "it failed on a farm without faults"
     for call in cluster["calls"]:
         error = call.get("error", "")
+        if error.startswith("404") and _is_lost_warp_log(cluster, call):
+            continue
         if error.startswith(("404", "500")) or (error and cluster["calm"] and call["op"] != "release-late"):
             yield f"{call['op']} got {error}"
             return
