@@ -294,6 +294,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 - [Crates along the seams](homes-for-code.md). An episode's rules, the object store, the API's client and two smaller parts have their own crates.
 - [What the code assumed, and where it was wrong](assumptions.md). The code was read again from outside, against Linux and the ABI, and suspicions became test programs.
 - [Checking the promises from outside](independent-check.md). `checks/` is written from the manual alone. It records what clients see while nodes fail, and judges that record.
+- [What is promised, and what checks it](promises-and-checks.md). Each promise of the brief and the manual is listed with its rule or test, and the record gained the new features.
 - [Checking a farm whose only state is its object store](checking-one-truth.md). That check breaks the object store too, with a model of S3 and with injected errors.
 - [How the outside check knows that a branch is untried](untried-in-the-check.md). That check works out by itself whether each random fault took effect, and does not accept either outcome.
 - [The farm as an episode](the-farm-as-an-episode.md). The unmodified controllers run as members of an episode, so that Lockstep can search its own farm.
