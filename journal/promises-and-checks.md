@@ -181,7 +181,7 @@ After the last record's faults, an idle agent with `--cache=64KiB` kept 18.1 MB 
 
 An agent trims its cache to `--cache` only just before it fetches something. Its periodic check trims only for a short disk. So the files that were in use at its last fetch stay
 until its next one. The recorder's next step cleared that disk, so the cause is inferred from the code and the sizes: idle agents held up to three of the load's 5 MiB files in all
-records, and 2 MB more only with the new load.
+records, and 2 MB more only with the new load. A lone agent with that limit confirmed it: 70 s after one episode with a 5 MiB file, its cache still had the file.
 
 The excess is bounded by what was in use at once, and no verdict or stored data depends on it. But [the manual](../docs/internals/farm.md#files) says that an agent drops unused
 files when its cache passes the limit, so the product is at fault. The fix would be to pass the capacity in `keep_disk_free`. The allowance was not raised, so a long record can fail in this way until then.
