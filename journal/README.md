@@ -356,6 +356,7 @@ These notes record runs and trials, and decide little. Their figures are of thei
 - [Does what users have of 0ff946fc still work?](upgrading-from-0ff946fc.md)
 - [Does what users have of 4f9a60a0 still work?](upgrading-from-4f9a60a0.md)
 - [Finding the tests that fail by chance](tests-that-fail-by-chance.md). Loops on crowded cores, and the failures that remain unexplained.
+- [Keeping CI under 30 minutes](ci-stages.md). The builds run beside the installation, and the Python suites beside the Rust tests.
 - [Tests on a starved machine](tests-on-a-starved-machine.md). Why ten tests failed on a VM that lost most of its CPU time.
 - [The tests that went with etcd](tests-that-went-with-etcd.md). Which newer test covers each rule.
 

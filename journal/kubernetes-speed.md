@@ -117,6 +117,12 @@ The first two taints come at the normal rate, since nodes turn unready over 10 s
 The fork then failed: "the host refused to start more processes". We infer that the cluster and its copy, at about 4,100 processes each, pass the sandbox's cap of 8,192.
 The second attempt had come to 103 s of cluster time in 346 s when it was stopped, with its pods applied at 60 s. The machine's memory in use peaked at 27 GiB.
 
+**It has since forked, and one branch has passed.** ad0431fe gives a large cluster 128 processes for each member. With that build and `cores = 16`, on a machine with a load of 60 to 220, the fork came after 17m38s, at 121 s of cluster time.
+The branch that loses a whole zone passed, and took 50 minutes for its ten. We stopped the run there, so the other two branches have run only with 70 nodes. Both speed targets are missed, and these crowded times say little about by how much.
+
+Our inference about the cap was probably wrong. The base run had 3,826 processes, so with its copy it had about 7,650, which is under 8,192. The shell of the failed run probably had `ulimit -u 8000`, which also counted other people's guests.
+The higher cap stays, since the old one left this cluster a margin of only 7%.
+
 ## What was not done, or failed
 
 | idea | result |

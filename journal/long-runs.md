@@ -50,7 +50,10 @@ An audit of a resumed run was only read. It replays from the boot, and can close
 ## A trial
 
 `benches/week.py` ran with a release build of 930d0317 on a crowded machine, at about 600 s for each day. Its host was killed at day 3.5, and 7 s later the next attempt was going on from day 3.28.
-It was stopped after day 4.5 for lack of time, so **no week has been finished or replayed.** With `--days 0.04` and a checkpoint every 10 s, three moments were reached in 4 to 13 s, and the replay had the run's digest.
+It was stopped after day 4.5 for lack of time. With `--days 0.04` and a checkpoint every 10 s, three moments were reached in 4 to 13 s, and the replay had the run's digest.
+
+**A whole week** ran later with a release build of 1eaafd0f, on two crowded cores, and passed after 4,996 s. Its host was killed at day 3.5, and the second attempt went on from day 2.7.
+A replay reached the end of the seventh day in 222 s. WEEKMORE
 
 The agent's memory is not flat. It was 109 MiB after one day, 172 after two, and then grew by about 28 MiB a day.
 
