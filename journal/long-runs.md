@@ -53,7 +53,7 @@ An audit of a resumed run was only read. It replays from the boot, and can close
 It was stopped after day 4.5 for lack of time. With `--days 0.04` and a checkpoint every 10 s, three moments were reached in 4 to 13 s, and the replay had the run's digest.
 
 **A whole week** ran later with a release build of 1eaafd0f, on two crowded cores, and passed after 4,996 s. Its host was killed at day 3.5, and the second attempt went on from day 2.7.
-A replay reached the end of the seventh day in 222 s. WEEKMORE
+A replay reached the end of the seventh day in 222 s, and had the run's digest. Two random moments, days 4.98 and 1.86, took 219 and 50 s.
 
 The agent's memory is not flat. It was 109 MiB after one day, 172 after two, and then grew by about 28 MiB a day.
 

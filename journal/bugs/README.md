@@ -1535,6 +1535,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [trunk-that-fills-the-only-disk-stops-the-farm](trunk-that-fills-the-only-disk-stops-the-farm.md) | A trunk that filled the only disk stopped the farm | queue | hang | fixed |
 | [unused-cache-fills-a-small-disk-for-good](unused-cache-fills-a-small-disk-for-good.md) | An agent's cache never gave way to a full disk | queue | hang | fixed |
 | [agent-keeps-freed-memory](agent-keeps-freed-memory.md) | Idle agents kept 75 to 110 MiB that they had freed | queue | slow | fixed |
+| [idle-agents-cache-stays-over-its-capacity](idle-agents-cache-stays-over-its-capacity.md) | An idle agent's cache stayed over its capacity | queue | lesser | fixed |
 | [broken-assertions-fill-the-leaders-memory](broken-assertions-fill-the-leaders-memory.md) | Broken assertions filled the leader's memory | queue | slow | fixed |
 | [equal-teams-trunks-evict-each-other-after-every-branch](equal-teams-trunks-evict-each-other-after-every-branch.md) | Equal teams' trunks evicted each other after nearly every branch | queue | slow | fixed |
 | [few-batches-take-all-hosts-that-join-an-empty-farm](few-batches-take-all-hosts-that-join-an-empty-farm.md) | A few batches took all the hosts that joined an empty farm | queue | slow | fixed |

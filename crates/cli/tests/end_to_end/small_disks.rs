@@ -311,3 +311,20 @@ fn evidence_that_the_store_has_no_room_for_is_left_out() {
     assert!(report["attempts"] == 1 && report["notices"].to_string().contains("had no room for it"), "{report}");
     assert_eq!(nodes.stdout("batch", "m"), "ending\n");
 }
+
+#[test]
+fn an_idle_agent_trims_its_cache_to_its_capacity() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let mut agent = nodes.command(&["agent", "--name", "a", "--data", "a", "--cache", "64KiB"]);
+    agent.env("XDG_CACHE_HOME", nodes.path("agents-own"));
+    let _agent = spawn(agent);
+    nodes.write("large", "x".repeat(1 << 20));
+    nodes.write("e.toml", shell("sleep 100; test -s /large") + "files = { '/large' = 'large' }");
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "50s", "--fresh"]).ok();
+    let cached = || fs::read_dir(nodes.path("a/work/cache")).unwrap().count();
+    assert_eq!(cached(), 1);
+    assert_eq!(nodes.finish(&id)["outcome"], "pass");
+    nodes.lockstep(&["rm", &id]).ok();
+    eventually("the cache is trimmed", || (cached() == 0).then_some(()));
+}

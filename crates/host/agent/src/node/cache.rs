@@ -26,6 +26,8 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 const FETCHES_AT_ONCE: usize = 4;
 const DISK_CHECK_GAP: Duration = Duration::from_millis(250);
+/// Between two episodes, an upload that is larger than the whole cache stays, so that it is not fetched for each.
+const IDLE_BEFORE_TRIM: Duration = Duration::from_secs(3);
 /// A disk is short with less than a quarter of it free, within these bounds.
 const SHORT_BYTES: (u64, u64) = (64 << 20, 1 << 30);
 
@@ -240,12 +242,18 @@ impl Cache {
 }
 
 impl Node {
-    /// Has the cache, and the cached base runs that hold on to its files, give way to whatever fills the disk.
+    /// Has the cache, and the cached base runs that hold on to its files, give way to whatever fills the disk. An idle
+    /// agent also trims its cache to its capacity, as each fetch does.
     pub(super) async fn keep_disk_free(&self) -> Infallible {
+        let mut last_busy = Instant::now();
         loop {
             tokio::time::sleep(DISK_CHECK_GAP).await;
             let _ = self.data.keep_marked();
-            self.cache.evict(u64::MAX).await;
+            if !self.state.lock().parts.is_empty() {
+                last_busy = Instant::now();
+            }
+            let is_idle = last_busy.elapsed() >= IDLE_BEFORE_TRIM;
+            self.cache.evict(if is_idle { self.cache.capacity_bytes } else { u64::MAX }).await;
             if self.keeps_trunks() && self.cache.room().1 {
                 self.make_room().await;
             }
