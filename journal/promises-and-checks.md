@@ -175,13 +175,13 @@ A client asked for a live cluster's warps just as the cluster's agent was killed
 The rule now accepts that one reply, under faults only, and only if the next status reports the failure. [A second reader](second-readings-of-the-last-fixes.md) ruled it as strict.
 All seven records were judged by the old rule.
 
-### An idle agent's cache stays over its limit: open
+### An idle agent's cache stayed over its limit
 
 After the last record's faults, an idle agent with `--cache=64KiB` kept 18.1 MB on its disk for 90 s. The rule allows a growth of 16 MiB.
 
-An agent trims its cache to `--cache` only just before it fetches something. Its periodic check trims only for a short disk. So the files that were in use at its last fetch stay
+An agent trimmed its cache to `--cache` only just before it fetched something. Its periodic check trimmed only for a short disk. So the files that were in use at its last fetch stayed
 until its next one. The recorder's next step cleared that disk, so the cause is inferred from the code and the sizes: idle agents held up to three of the load's 5 MiB files in all
 records, and 2 MB more only with the new load. A lone agent with that limit confirmed it: 70 s after one episode with a 5 MiB file, its cache still had the file.
 
-The excess is bounded by what was in use at once, and no verdict or stored data depends on it. But [the manual](../docs/internals/farm.md#files) says that an agent drops unused
-files when its cache passes the limit, so the product is at fault. The fix would be to pass the capacity in `keep_disk_free`. The allowance was not raised, so a long record can fail in this way until then.
+The excess is bounded by what was in use at once, and no verdict or stored data depends on it. But the manual said that an agent drops unused
+files when its cache passes the limit, so the product was at fault. The allowance was not raised. [f0658bdc fixes it](bugs/idle-agents-cache-stays-over-its-capacity.md), and came after all the records in the table above.
