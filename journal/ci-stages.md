@@ -26,3 +26,6 @@ The three changes were not timed apart.
 
 **The first run with them, under a load of 60 to 220, failed two tests, and both were right to fail.** A reworded message had lost the words that one test looks for.
 The other had hung once before with no explanation, and this time led to [a real bug](bugs/output-waits-for-itself-behind-the-reserve.md). Neither test was changed.
+
+**The second, also crowded, failed two others.** One was [a race after an upgrade](bugs/upgrade-returns-before-the-control-plane-restarts.md), which was the product's fault.
+The other was the short outside check, on [the 404 for a lost warp log](promises-and-checks.md#a-lost-warp-log-the-rule-was-wrong). That run began before the wrong rule was replaced.

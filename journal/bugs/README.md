@@ -823,6 +823,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | kubernetes | wrong answer | fixed |
 | [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | kubernetes | wrong answer | fixed |
 | [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | kubernetes | wrong answer | fixed in the example |
+| [upgrade-returns-before-the-control-plane-restarts](upgrade-returns-before-the-control-plane-restarts.md) | An upgrade returned just before the control plane restarted | kubernetes | wrong answer | fixed |
 | [power-loss-in-an-upgrade-ends-the-control-plane](power-loss-in-an-upgrade-ends-the-control-plane.md) | A power loss in an upgrade ended the control plane for good | kubernetes | wrong answer | fixed |
 | [pull-of-a-built-image-is-pretended](pull-of-a-built-image-is-pretended.md) | `docker pull` of an image that the episode builds was pretended | kubernetes | wrong answer | fixed |
 | [readdress-of-a-node-fails-the-run](readdress-of-a-node-fails-the-run.md) | `readdress` of a Kubernetes node failed the run | kubernetes | wrong answer | fixed |

@@ -16,9 +16,14 @@ use lockstep_node_plan::{KUBECONFIG, RELEASED_PROGRAMS, RELEASES};
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 const PROGRAMS: &str = "usr/local/bin";
+/// A new kubelet starts within a second or two, and stops the static pods that it does not know within two more.
+const STEADY: Duration = Duration::from_secs(15);
+/// As long as kubeadm waits for one static pod.
+const MOST_RESTART: Duration = Duration::from_secs(300);
 
 pub async fn version_of(kubeadm: &Path) -> Result<String> {
     Ok(ask(&mut command(kubeadm, &["version", "--output", "short"]), b"").await?.trim().to_owned())
@@ -76,7 +81,8 @@ pub async fn upgrade() -> Result<()> {
     };
     install("kubeadm")?;
     let version = version_of("kubeadm".as_ref()).await?;
-    let is_first = fs::exists("/etc/kubernetes/manifests/kube-apiserver.yaml")? && !is_cluster_at(&version).await?;
+    let is_control_plane = fs::exists("/etc/kubernetes/manifests/kube-apiserver.yaml")?;
+    let is_first = is_control_plane && !is_cluster_at(&version).await?;
     // That check runs /pause, which the cluster's own image of that name lacks.
     let apply = ["apply", &version, "--yes", "--ignore-preflight-errors", "CreateJob"];
     let mut kubeadm = command("kubeadm", &["upgrade"]);
@@ -88,6 +94,21 @@ pub async fn upgrade() -> Result<()> {
     rustix::fs::sync();
     // It starts again by itself, and may be between two starts.
     let _ = run(&mut command("busybox", &["killall", "-q", "kubelet"])).await;
+    if is_control_plane { await_steady_api().await } else { Ok(()) }
+}
+
+/// A kubelet of another release may replace all static pods, which takes the API server down just after the upgrade.
+async fn await_steady_api() -> Result<()> {
+    let started = Instant::now();
+    let mut last_trouble = started;
+    while last_trouble.elapsed() < STEADY {
+        ensure!(started.elapsed() < MOST_RESTART, "the API server has not come back after the kubelet's restart");
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let mut get = command("kubectl", &["get", "--raw", "/readyz", "--request-timeout", "5s"]);
+        if ask(get.args(["--kubeconfig", KUBECONFIG]), b"").await.is_err() {
+            last_trouble = Instant::now();
+        }
+    }
     Ok(())
 }
 
