@@ -212,3 +212,21 @@ fn a_sweep_is_no_pass_if_its_aimed_faults_of_one_kind_find_targets_but_never_a_r
     let said = ran.stdout + &ran.stderr;
     assert!(said.contains("slow_lookup asked") && !said.contains("freeze asked"), "{said}");
 }
+
+#[test]
+fn the_last_to_print_has_the_role_though_the_cluster_is_otherwise_silent() {
+    // In each second the members claim the role in the reverse order of their numbers, after many idle timers.
+    let script = "import time\nstart = time.monotonic()\nfor tick in range(1, 1100):\n \
+        time.sleep(max(0, start + tick / 100 - time.monotonic()))\n \
+        if tick % 100 == 70 - 10 * {index}: print('leads', flush=True)";
+    let faults = (1..=10).map(|at| format!("{{ at = '{at}s', run = {{ member = 'leader', action = 'mark' }} }}"));
+    let episode = format!(
+        "computing = 'free'\nfault = [{}]\n[[member]]\nname = 'db'\ncount = 3\ncommand = ['python3', '-ISc', {script:?}]\n\
+         roles.leader = {{ printed = 'leads' }}\nactions.mark = {{ run = ['true'] }}\n{}",
+        Vec::from_iter(faults).join(", "),
+        verdict_member("judge", &["sleep", "10.5"]),
+    );
+    let run = Scratch::new();
+    run.write("e.toml", episode).lockstep(&["run", "e.toml"]).exits(0);
+    assert_eq!(hits(&run, "e"), Vec::from_iter((1..=10).map(|at| format!("{at} run mark in db0"))));
+}

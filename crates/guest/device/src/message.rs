@@ -549,6 +549,8 @@ pub struct Boot {
     pub working_dir: String,
     /// Paths, with `*`, of the files whose new lines go to its standard error.
     pub follow: Vec<String>,
+    /// A line of its output can give it a role, so the agent must hear each one before the cluster's time moves on.
+    pub prints_roles: bool,
     /// `CLOCK_REALTIME`.
     pub date: Date,
     /// Its reading at cluster time zero, for a member whose date was never changed.

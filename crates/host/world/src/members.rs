@@ -248,6 +248,7 @@ impl World {
             env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
             working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
             follow: spec.follow.clone(),
+            prints_roles: spec.roles.values().any(|role| role.printed.is_some()),
             date: member.date.unwrap_or(self.plan.date()),
             true_epoch_ns: self.plan.epoch_ns,
             entropy: self.lineage.entropy(&format!("boot {} of {index}", self.lives[usize::from(index)].restarts())),

@@ -19,7 +19,7 @@ struct Console<F> {
 }
 
 pub fn open(stream: Stream) -> Rc<OpenFile> {
-    open_to(move |bytes| outbox::send(&FromGuest::Output { stream, at_ns: clock::now(), bytes }))
+    open_to(move |bytes| print(&FromGuest::Output { stream, at_ns: clock::now(), bytes }))
 }
 
 fn open_to(take: impl Fn(&[u8]) + 'static) -> Rc<OpenFile> {
@@ -56,7 +56,11 @@ impl Tail {
 
 /// Adds a line of the kernel's own to the member's standard error.
 pub fn print_line(line: &[u8]) {
-    outbox::send(&FromGuest::Line { at_ns: clock::now(), bytes: line });
+    print(&FromGuest::Line { at_ns: clock::now(), bytes: line });
+}
+
+fn print(output: &FromGuest) {
+    if super::boot().prints_roles { outbox::send_in_flight(output) } else { outbox::send(output) }
 }
 
 /// The live processes that have written assertions.
