@@ -185,3 +185,8 @@ records, and 2 MB more only with the new load. A lone agent with that limit conf
 
 The excess is bounded by what was in use at once, and no verdict or stored data depends on it. But the manual said that an agent drops unused
 files when its cache passes the limit, so the product was at fault. The allowance was not raised. [f0658bdc fixes it](bugs/idle-agents-cache-stays-over-its-capacity.md), and came after all the records in the table above.
+
+### A fault hit an earlier leader
+
+Two more records ran after that fix, at 37a80217. The one on S3 had 38 faults, 4,155 verdicts and no breach. The one on a folder had 34 faults and 6,049 verdicts, and
+broke `actions_run_once_and_are_undone`. That was [a real bug](bugs/fault-hits-an-earlier-holder-of-a-printed-role.md), which is fixed.

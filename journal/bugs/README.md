@@ -111,6 +111,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [endless-crash-loop-passes-beside-a-verdict-service](endless-crash-loop-passes-beside-a-verdict-service.md) | An endless crash loop passed beside a verdict service | verdicts | false pass | fixed |
 | [failed-recovery-action-passes](failed-recovery-action-passes.md) | A run passed though its recovery action had failed | verdicts | false pass | fixed |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failure during a shutdown passed | verdicts | false pass | fixed |
+| [fault-hits-an-earlier-holder-of-a-printed-role](fault-hits-an-earlier-holder-of-a-printed-role.md) | A fault hit an earlier holder of a printed role | verdicts | false pass | fixed |
 | [fault-at-set-up-is-undone-at-once-and-passes](fault-at-set-up-is-undone-at-once-and-passes.md) | A fault at set-up was undone at once, and passed | verdicts | false pass | fixed |
 | [fault-beneath-a-stall-counts-as-having-acted](fault-beneath-a-stall-counts-as-having-acted.md) | A key beside a stall counted as having acted | verdicts | false pass | fixed |
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | verdicts | false pass | fixed |
