@@ -81,7 +81,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [balancer-leaves-a-new-connection-hanging](balancer-leaves-a-new-connection-hanging.md) | `kubectl exec` can hang after a control plane is lost | kubernetes | hang | open |
 | [drain-sends-a-fork-to-a-host-that-is-too-small](drain-sends-a-fork-to-a-host-that-is-too-small.md) | A drain sends a fork to a host that is too small | moves | slow | open |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | time | slow | open |
-| [batch-counts-a-skipped-test-as-passed](batch-counts-a-skipped-test-as-passed.md) | A farm counts a skipped test as passed | kubernetes | lesser | open |
 | [start-of-a-saved-cluster-is-refused-once](start-of-a-saved-cluster-is-refused-once.md) | `start` of a saved cluster is refused once | moves | lesser | open |
 | [harmless-threads-traceback-makes-another-cause](harmless-threads-traceback-makes-another-cause.md) | A harmless thread's traceback makes another cause | causes | lesser | open |
 
@@ -808,6 +807,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | kubernetes | false pass | fixed |
 | [compiled-tests-lacked-their-surroundings](compiled-tests-lacked-their-surroundings.md) | Compiled tests lacked what Go and Cargo give them | kubernetes | false pass | fixed |
 | [end-of-one-pod-fault-ends-another](end-of-one-pod-fault-ends-another.md) | The end of a pod's freeze or drain did not restore what was there | kubernetes | false pass | fixed |
+| [episode-whose-tests-were-all-skipped-passes-beside-another](episode-whose-tests-were-all-skipped-passes-beside-another.md) | An episode whose tests were all skipped passed beside another | kubernetes | false pass | fixed |
 | [forks-of-pytest-ran-other-parameters](forks-of-pytest-ran-other-parameters.md) | Forks of pytest ran other parameters than their names said | kubernetes | false pass | fixed |
 | [make-in-a-test-did-not-see-a-folders-time](make-in-a-test-did-not-see-a-folders-time.md) | `make` in a test did not see a folder's time | kubernetes | false pass | fixed |
 | [make-kept-a-stale-file-in-a-step](make-kept-a-stale-file-in-a-step.md) | An install step's `make` kept a stale file | kubernetes | false pass | fixed |
@@ -824,6 +824,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | kubernetes | wrong answer | fixed |
 | [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | kubernetes | wrong answer | fixed |
 | [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | kubernetes | wrong answer | fixed in the example |
+| [one-skipped-test-fails-a-suite-that-has-faults](one-skipped-test-fails-a-suite-that-has-faults.md) | One skipped test failed a suite that had faults | kubernetes | wrong answer | fixed |
 | [upgrade-returns-before-the-control-plane-restarts](upgrade-returns-before-the-control-plane-restarts.md) | An upgrade returned just before the control plane restarted | kubernetes | wrong answer | fixed |
 | [power-loss-in-an-upgrade-ends-the-control-plane](power-loss-in-an-upgrade-ends-the-control-plane.md) | A power loss in an upgrade ended the control plane for good | kubernetes | wrong answer | fixed |
 | [pull-of-a-built-image-is-pretended](pull-of-a-built-image-is-pretended.md) | `docker pull` of an image that the episode builds was pretended | kubernetes | wrong answer | fixed |
@@ -837,6 +838,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [watch-fails-on-the-examples-old-etcd](watch-fails-on-the-examples-old-etcd.md) | Watches failed on the example's old etcd | kubernetes | wrong answer | fixed |
 | [wiped-control-plane-makes-a-second-cluster](wiped-control-plane-makes-a-second-cluster.md) | A wiped control plane made a second cluster while the late ones were cut off | kubernetes | wrong answer | fixed |
 | [each-file-asked-python-where-it-lives](each-file-asked-python-where-it-lives.md) | A command took a third of a second for each file of a suite before it submitted any | kubernetes | slow | fixed |
+| [batch-counts-a-skipped-test-as-passed](batch-counts-a-skipped-test-as-passed.md) | A farm counted a skipped test as passed | kubernetes | lesser | fixed |
 | [clue-goes-by-the-exit-code-alone](clue-goes-by-the-exit-code-alone.md) | A finished job was named as a crash, and a server that kept exiting with 0 was not | kubernetes | lesser | fixed |
 
 ## Images and uploads

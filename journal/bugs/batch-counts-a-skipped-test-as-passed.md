@@ -1,7 +1,10 @@
-# A farm counts a skipped test as passed
+# A farm counted a skipped test as passed
 
-- **Found by:** The tester of suites, which was a model.
-- **How it shows:** The totals of a batch, on the web page and in the API, count a test that its runner skipped among the passes. The command's summary, JUnit and the test's own page say that it was skipped.
-- **Cause:** A skip is a `pass` whose record has a certain assertion. A batch's totals are kept by outcome alone.
-- **Why it is open:** A new outcome, or a new count, changes the farm's stored log and the API. No verdict or exit code is wrong.
-- **Test:** [its reproducer](../../reproducers/open/batch-counts-a-skipped-test-as-passed.sh).
+- **Found by:** A tester, which was a model.
+- **How it showed:** A suite with one pass and three skips read "4 passed" on the page and in the API. One with only
+  skips was green, while its command exited with 1.
+- **Cause:** A skip was a `pass` whose record had a certain assertion, and a batch's totals are kept by outcome alone.
+- **Fix:** `skipped` is an outcome, with a count of its own. The store's format is 8. See [the
+  design](../tests-by-their-runners.md).
+- **Test:** `each_episode_needs_a_test_that_ran_whenever_the_leader_changes`, and
+  `suites::a_skipped_test_owes_no_fault_and_each_episode_needs_one_that_ran`.

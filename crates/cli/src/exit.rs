@@ -44,7 +44,9 @@ impl From<Outcome> for Exit {
     fn from(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Pass => Self::PASSED,
-            Outcome::Fail | Outcome::Timeout | Outcome::Incomplete | Outcome::Untried => Self::FAILED,
+            Outcome::Fail | Outcome::Timeout | Outcome::Incomplete | Outcome::Untried | Outcome::Skipped => {
+                Self::FAILED
+            }
             Outcome::ClusterFailed => Self::SERVICE,
         }
     }

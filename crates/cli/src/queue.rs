@@ -135,8 +135,9 @@ fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
     printer.rows(batches, header, |batch| {
         let Batch { id, team, queued, running, passed, failed, timed_out, cluster_failed, incomplete, .. } = batch;
         let remark = batch.why_waiting().or(batch.untested.first()).map(String::as_str);
-        let untried = (batch.untried > 0).then(|| format!("{} more missed a fault", batch.untried));
-        let remark = remark.or(batch.cancelled_by.map(|by| by.reason())).or(untried.as_deref()).unwrap_or("");
+        let others = [(batch.untried, "missed a fault"), (batch.skipped, "skipped")];
+        let others = others.iter().filter(|it| it.0 > 0).map(|(count, what)| format!("{count} more {what}")).join(", ");
+        let remark = remark.or(batch.cancelled_by.map(|by| by.reason())).unwrap_or(&others);
         let (state, remark) = (word(batch.state), crate::print::harmless(remark));
         let episodes = batch.search.map_or(batch.episodes.to_string(), |_| "a search".to_owned());
         let verdicts = format!("{passed}\t{failed}\t{timed_out}\t{cluster_failed}\t{incomplete}");

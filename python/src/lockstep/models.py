@@ -91,7 +91,7 @@ class Report(BaseModel, frozen=True):
     """How an episode went, as in ``report.json``."""
 
     name: str
-    outcome: Literal["pass", "untried", "fail", "timeout", "incomplete", "cluster-failed"]
+    outcome: Literal["pass", "untried", "skipped", "fail", "timeout", "incomplete", "cluster-failed"]
     reason: str | None = None
     culprit: str | None = None
     id: str | None = None
@@ -265,6 +265,7 @@ class Batch(BaseModel, frozen=True):
     running: int
     passed: int
     untried: int = 0
+    skipped: int = 0
     failed: int
     timed_out: int
     incomplete: int

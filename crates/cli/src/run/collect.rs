@@ -273,7 +273,7 @@ impl Saved {
     /// A pass whose output was not fetched has no note of its test. `tests` has those of each episode's branches.
     fn with_test(mut self, tests: &[Option<Vec<Test>>]) -> Self {
         if let Some(((index, _, Some(branch)), finished @ Finished { test: None, .. })) = &mut self.finished
-            && finished.report.outcome == Outcome::Pass
+            && matches!(finished.report.outcome, Outcome::Pass | Outcome::Skipped)
         {
             finished.test = tests.get(*index as usize).and_then(|tests| tests.as_ref()?.get(*branch as usize)).cloned();
         }
@@ -298,7 +298,7 @@ impl Ended<'_> {
         brief: bool,
     ) -> Result<(Option<Finished>, Option<String>)> {
         let Self { name, cluster, mut report, place: place @ Place { episode, branch, .. } } = self;
-        let passed = report.outcome == Outcome::Pass;
+        let passed = matches!(report.outcome, Outcome::Pass | Outcome::Skipped);
         // Earlier releases stored none.
         report.id = Some(cluster);
         let about = format!("{name}, whose outcome was {}", word(report.outcome));

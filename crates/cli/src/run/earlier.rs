@@ -19,6 +19,11 @@ struct Run {
     seed: Option<u64>,
 }
 
+/// Whether there is no reason to run it again.
+fn is_settled(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Pass | Outcome::Skipped)
+}
+
 /// It is empty if the folder is.
 pub struct Earlier(Vec<Run>);
 
@@ -30,7 +35,7 @@ impl Earlier {
         let read = |((slot, title), (_, name)): ((Slot, String), (Slot, String))| {
             // Of a run and its `.again`, one that did not pass counts.
             let reports = destination.earlier_reports(&title)?;
-            let report = reports.filter(|report| report.name == name).max_by_key(|it| it.outcome != Outcome::Pass);
+            let report = reports.filter(|report| report.name == name).max_by_key(|it| !is_settled(it.outcome));
             let (outcome, seed) = report.map(|report| (report.outcome, report.seed)).unzip();
             Ok(Run { slot, title, name, outcome, seed: seed.flatten() })
         };
@@ -45,7 +50,7 @@ impl Earlier {
 
     /// What is to run again, and what is left out. JUnit awaits only the first.
     pub fn unpassed(&self, cases: &mut Cases) -> Result<(Vec<Rerun>, HashSet<Slot>)> {
-        let (passed, again): (Vec<_>, Vec<_>) = self.0.iter().partition(|run| run.outcome == Some(Outcome::Pass));
+        let (passed, again): (Vec<_>, Vec<_>) = self.0.iter().partition(|run| run.outcome.is_some_and(is_settled));
         if !passed.is_empty() {
             cases.await_only(again.iter().map(|run| run.title.clone()));
             if again.is_empty() {

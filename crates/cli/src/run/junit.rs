@@ -96,8 +96,7 @@ impl Cases {
         }
         let report = &finished.report;
         let mut status = match report.outcome {
-            _ if finished.report.skipped => TestCaseStatus::skipped(),
-            Outcome::Untried => TestCaseStatus::skipped(),
+            Outcome::Untried | Outcome::Skipped => TestCaseStatus::skipped(),
             Outcome::Pass => TestCaseStatus::success(),
             Outcome::Fail | Outcome::Timeout => TestCaseStatus::non_success(NonSuccessKind::Failure),
             Outcome::Incomplete | Outcome::ClusterFailed => TestCaseStatus::non_success(NonSuccessKind::Error),

@@ -98,7 +98,7 @@ impl Finished {
     pub fn headline(&self) -> String {
         let Report { outcome, cluster_seconds, wall_seconds, shared_seconds, warps, .. } = self.report;
         let outcome = match outcome {
-            _ if self.report.skipped => "skip".to_owned(),
+            Outcome::Skipped => "skip".to_owned(),
             Outcome::Pass | Outcome::Untried => word(outcome),
             _ => word(outcome).to_uppercase(),
         };
@@ -206,8 +206,6 @@ pub struct Summary {
     printer: Printer,
     expected: u64,
     damaged: u64,
-    /// By their outcomes, the tests that their runners skipped. They are in `counts` too.
-    skipped: BTreeMap<Outcome, u64>,
     counts: BTreeMap<Outcome, u64>,
     cluster_seconds: f64,
     boots: BTreeSet<String>,
@@ -236,7 +234,6 @@ impl Summary {
             printer,
             expected,
             damaged: 0,
-            skipped: BTreeMap::new(),
             counts: BTreeMap::new(),
             cluster_seconds: 0.0,
             boots: BTreeSet::new(),
@@ -257,7 +254,6 @@ impl Summary {
         let outcome = finished.report.outcome;
         let count = self.counts.entry(outcome).or_default();
         *count += 1;
-        *self.skipped.entry(outcome).or_default() += u64::from(finished.report.skipped);
         if finished.report.bad_input && self.refusal.is_none() {
             self.refusal =
                 finished.report.reason.as_ref().map(|why| harmless(&format!("{}: {why}", finished.title)).to_string());
@@ -274,7 +270,7 @@ impl Summary {
             passed && !(finished.report.notices.is_empty() && finished.report.host_notices.is_empty()),
             !finished.report.retries.is_empty(),
         );
-        self.with_notices += u64::from(noticed && outcome == Outcome::Pass && !finished.report.skipped);
+        self.with_notices += u64::from(noticed && outcome == Outcome::Pass);
         self.retried += u64::from(retried);
         self.flaky += u64::from(finished.report.flaky);
         let remarkable = passed && (noticed || retried);
@@ -285,7 +281,7 @@ impl Summary {
         let is_detailed = if remarkable { self.remarkable } else { *count } <= DETAILED
             || is_first && self.groups.fingerprints().len() <= CAUSES_DETAILED
             || has_new_clues && self.kinds_of_clue.len() <= CAUSES_DETAILED;
-        if passed && !finished.report.skipped && is_large && !(remarkable && is_detailed) && !self.printer.json {
+        if passed && outcome != Outcome::Skipped && is_large && !(remarkable && is_detailed) && !self.printer.json {
             return Ok(());
         }
         self.printer.value(finished, || {
@@ -342,19 +338,19 @@ impl Summary {
             if let Some(url) = page {
                 writeln!(io::stdout(), "the batch's page: {url}")?;
             }
-            let counts = self.counts.iter().map(|(outcome, count)| (outcome, count - self.skipped[outcome]));
-            let counts = counts.filter(|(_, count)| *count > 0).map(|(outcome, count)| match outcome {
+            let counts = self.counts.iter().map(|(outcome, count)| match outcome {
                 Outcome::Pass if self.with_notices > 0 => {
                     format!("{count} passed ({} with notices)", self.with_notices)
                 }
                 Outcome::Pass => format!("{count} passed"),
                 Outcome::Untried => format!("{count} missed a fault"),
+                Outcome::Skipped => format!("{count} skipped"),
                 Outcome::Fail => format!("{count} failed"),
                 Outcome::Timeout => format!("{count} timed out"),
                 Outcome::Incomplete => format!("{count} incomplete"),
                 Outcome::ClusterFailed => format!("{count} could not be finished"),
             });
-            let others = [(self.skipped.values().sum(), "skipped"), (self.retried, "retried"), (self.flaky, "flaky")];
+            let others = [(self.retried, "retried"), (self.flaky, "flaky")];
             let others = others.into_iter().filter(|(count, _)| *count > 0);
             let mut counts = counts.chain(others.map(|(count, what)| format!("{count} {what}")));
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
@@ -391,14 +387,16 @@ impl Summary {
         let saved = Batch {
             passed: count(Outcome::Pass),
             untried: count(Outcome::Untried),
+            skipped: count(Outcome::Skipped),
             failed: count(Outcome::Fail),
             timed_out: count(Outcome::Timeout),
             incomplete: count(Outcome::Incomplete),
             cluster_failed: count(Outcome::ClusterFailed),
             ..batch.clone()
         };
-        let is_partial =
-            saved.left_out > 0 && saved.passed + saved.untried == saved.episodes && batch.cancelled_by.is_none();
+        let is_partial = saved.left_out > 0
+            && saved.passed + saved.untried + saved.skipped == saved.episodes
+            && batch.cancelled_by.is_none();
         let partial = |failure| if is_partial { Failure { exit: Exit::PARTIAL, ..failure } } else { failure };
         let exit = Exit::of_batch(&saved.conclude(), batch.cancelled_by).map_err(partial)?;
         if exit == Exit::PASSED && conclusion.result != lockstep_api::BatchResult::Passed {
@@ -407,9 +405,6 @@ impl Summary {
                  collect {}` gets those runs",
                 batch.id
             )));
-        }
-        if exit == Exit::PASSED && done > 0 && self.skipped.values().sum::<u64>() == done {
-            return Err(Exit::FAILED.because("every test was skipped, so nothing was tested"));
         }
         // Of several episodes' codes the highest stands, so a lost one outranks a failed one.
         self.unless_refused(if saved.cluster_failed > 0 { Exit::SERVICE } else { exit })

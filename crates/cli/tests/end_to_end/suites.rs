@@ -4,7 +4,7 @@ use crate::support::{Finished, Scratch, repository};
 use lockstep_record::cases::{self, Status};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A server that counts its clients, so a test can tell whether it has the cluster to itself.
 const CLUSTER: &str = r#"
@@ -142,6 +142,24 @@ fn a_listing_that_fails_or_is_empty_is_no_pass_and_nor_are_only_skipped_tests() 
         assert!((ended.stdout.clone() + &ended.stderr).contains(why), "{ended:?}");
         assert!(scratch.outcomes("junit.xml").values().any(|outcome| *outcome == "fail"));
     }
+}
+
+#[test]
+fn a_skipped_test_owes_no_fault_and_each_episode_needs_one_that_ran() {
+    let suite = |codes| format!("each = true\nlist = ['printf', '{codes}']\ncommand = ['sh', 'one.sh']\n");
+    let one = [("one.sh", "[ $1 = 77 ] || sleep 100; exit $1")];
+    let fault = "[[fault]]\nat = '5s'\nfreeze = 'db'\nlasting = '1s'";
+    let sweep = "[[sweep]]\ncount = 1\nactions = ['freeze']\nfaults = 1\ngap = ['1s', '2s']";
+    for faults in [fault, sweep] {
+        let scratch = Scratch::project(&(suite(r"0\n77") + faults), &one);
+        let printed = scratch.test(&["--json"]).exits(0).stdout;
+        let word = |line| serde_json::from_str::<Value>(line).unwrap()["outcome"].as_str().unwrap().to_owned();
+        assert_eq!(Vec::from_iter(BTreeSet::from_iter(printed.lines().map(word))), ["pass", "skipped"]);
+    }
+    let scratch = Scratch::project(&suite("77"), &one);
+    scratch.write("project/smoke.toml", "limit = '1h'\ntest.command = ['true']");
+    let said = scratch.lockstep(&["run", "project"]).exits(1).stderr;
+    assert!(said.contains("every test was skipped in the episode of episode.77"), "{said}");
 }
 
 #[test]

@@ -182,11 +182,14 @@ pub struct Batch {
     /// The branches of sweeps that missed a random fault, and so have not survived it.
     #[serde(default)]
     pub untried: u64,
+    /// The runs whose tests were skipped. A batch that ran under 38a5cfa4 or earlier counts them as passed.
+    #[serde(default)]
+    pub skipped: u64,
     pub failed: u64,
     pub timed_out: u64,
     pub incomplete: u64,
     pub cluster_failed: u64,
-    /// Once it has finished: the first 100 sweeps that are no pass, whatever their branches' outcomes, and why.
+    /// Once it has finished: the first 100 sweeps and episodes that are no pass, although no run failed, and why.
     #[serde(default)]
     pub untested: Vec<String>,
     /// Set for a search, which counts only its queued and running episodes here.

@@ -37,7 +37,7 @@ impl From<BatchResult> for BatchConclusion {
 
 impl Batch {
     pub fn verdicts(&self) -> u64 {
-        self.passed + self.untried + self.failed + self.timed_out + self.incomplete + self.cluster_failed
+        self.passed + self.untried + self.skipped + self.failed + self.timed_out + self.incomplete + self.cluster_failed
     }
 
     /// For one that has ended, and is no search.
@@ -63,6 +63,9 @@ impl Batch {
                 self.episodes,
                 self.episodes + self.left_out
             )),
+            _ if self.skipped > 0 && self.skipped == verdicts => {
+                Incomplete.because("every test was skipped, so nothing was tested")
+            }
             _ => self.untested.first().map_or(Passed.into(), |flaw| Incomplete.because(flaw)),
         }
     }

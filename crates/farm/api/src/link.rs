@@ -424,7 +424,7 @@ impl Keeping {
 
     /// The shards of a spread cluster may not agree on its outcome, so they withhold nothing.
     pub fn withholds(self, parts: usize, record: &Record) -> bool {
-        let is_clean = matches!(record.outcome, Some(Outcome::Pass | Outcome::Untried | Outcome::Incomplete));
+        let is_clean = record.outcome.is_some_and(|it| it.is_clean() || it == Outcome::Incomplete);
         self == Self::Nothing || self == Self::Failures && parts == 1 && is_clean
     }
 }

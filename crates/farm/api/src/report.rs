@@ -19,7 +19,7 @@ pub struct Report {
     #[serde(default)]
     pub id: Option<ClusterId>,
     pub outcome: Outcome,
-    /// It ran one test of a suite, whose runner skipped that test, and nothing failed.
+    /// Its outcome is `skipped`. Up to 38a5cfa4 such a report was stored as a `pass` or as `untried`, with this set.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skipped: bool,
     /// Why it did not pass.
@@ -145,7 +145,11 @@ impl Serialize for Report {
 impl<'de> Deserialize<'de> for Report {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let stored = Self::deserialize(deserializer)?;
-        Ok(Self { outcome: if stored.untried { Outcome::Untried } else { stored.outcome }, ..stored })
+        Ok(match stored {
+            Self { skipped: true, .. } => Self { outcome: Outcome::Skipped, untried: false, ..stored },
+            Self { untried: true, .. } => Self { outcome: Outcome::Untried, ..stored },
+            _ => stored,
+        })
     }
 }
 
@@ -227,8 +231,7 @@ impl Report {
         Self {
             name,
             outcome: record.outcome.unwrap_or(Outcome::ClusterFailed),
-            skipped: record.outcome.is_some_and(Outcome::is_clean)
-                && record.assertions.iter().any(|it| it.message == lockstep_suite_plan::SKIPPED),
+            skipped: record.outcome == Some(Outcome::Skipped),
             reason: record.reason.clone(),
             culprit: record.culprit.clone(),
             id: None,

@@ -77,6 +77,7 @@ fn progress(batch: &Batch) -> Markup {
     let never_run = batch.episodes.saturating_sub(tally.runs() + batch.running + batch.queued);
     let others = [
         (batch.untried, "missed a fault", ""),
+        (batch.skipped, "skipped", ""),
         (tally.undecided, "inconclusive", "unsure"),
         (never_run, "with no verdict", "unsure"),
         (batch.running, "running", ""),
@@ -184,11 +185,12 @@ fn episode_rows(batch: &Batch, episodes: &[(String, Tally)]) -> Markup {
                 (count_cell(tally.passed, ""))
                 (count_cell(tally.failed, "bad"))
                 (count_cell(tally.untried, "unsure"))
+                (count_cell(tally.skipped, "unsure"))
                 (count_cell(tally.undecided, "unsure"))
             }
         }
     };
-    table(&["Episode", "Outcomes", "#Passed", "#Failed", "#Missed a fault", "#Inconclusive"], rows)
+    table(&["Episode", "Outcomes", "#Passed", "#Failed", "#Missed a fault", "#Skipped", "#Inconclusive"], rows)
 }
 
 fn running_rows(running: &[Cluster]) -> Markup {

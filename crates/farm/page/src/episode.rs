@@ -50,7 +50,7 @@ pub fn view(
         }
         div #summary data-live[is_live] {
             div.heading {
-                h1 { (status.name) " " @if is_live { span.badge.active { (word(status.state)) } } @else if report.skipped { span.badge.unsure { "skip" } } @else { (outcome(report.outcome)) } }
+                h1 { (status.name) " " @if is_live { span.badge.active { (word(status.state)) } } @else { (outcome(report.outcome)) } }
                 @if *may_replay && report.not_replayable.is_none() { (command(&format!("lockstep replay {id}"))) }
                 (command(&format!("lockstep {} {id}", if is_live { "logs --follow" } else { "collect" })))
             }

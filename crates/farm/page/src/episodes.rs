@@ -12,8 +12,15 @@ use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 
 pub const SHOWN: usize = 100;
-const OUTCOMES: [Outcome; 6] =
-    [Outcome::Pass, Outcome::Untried, Outcome::Fail, Outcome::Timeout, Outcome::Incomplete, Outcome::ClusterFailed];
+const OUTCOMES: [Outcome; 7] = [
+    Outcome::Pass,
+    Outcome::Untried,
+    Outcome::Skipped,
+    Outcome::Fail,
+    Outcome::Timeout,
+    Outcome::Incomplete,
+    Outcome::ClusterFailed,
+];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Query {

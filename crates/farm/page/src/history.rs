@@ -115,6 +115,7 @@ impl Column {
     fn cell(&self, name: &str) -> Markup {
         let Some(tally) = self.episodes.get(name) else { return html! { td {} } };
         let (class, text) = match (tally.failed, tally.runs()) {
+            (0, runs) if tally.skipped == runs => ("faint", "–".to_owned()),
             (0, runs) if tally.passed < runs => ("unsure", "?".to_owned()),
             (0, _) if self.batch.verdicts() < self.batch.episodes => ("faint", "…".to_owned()),
             (0, _) => ("good", "✓".to_owned()),
@@ -124,6 +125,7 @@ impl Column {
         let class = if self.is_replay() { "faint" } else { class };
         let words = format!("{} passed, {} failed, {} with no verdict", tally.passed, tally.failed, tally.undecided);
         let words = if tally.untried > 0 { format!("{words}, {} missed a fault", tally.untried) } else { words };
+        let words = if tally.skipped > 0 { format!("{words}, {} skipped", tally.skipped) } else { words };
         html! { td { a class={ "cell " (class) } href=(tally.link(&self.batch, name)) title=(words) aria-label=(words) { (text) } } }
     }
 }

@@ -11,6 +11,7 @@ use std::fmt::Display;
 pub struct Tally {
     pub passed: u64,
     pub untried: u64,
+    pub skipped: u64,
     pub failed: u64,
     pub undecided: u64,
     pub last: Option<ClusterId>,
@@ -21,6 +22,7 @@ impl Tally {
         *match outcome {
             Outcome::Pass => &mut self.passed,
             Outcome::Untried => &mut self.untried,
+            Outcome::Skipped => &mut self.skipped,
             Outcome::Fail | Outcome::Timeout => &mut self.failed,
             Outcome::Incomplete | Outcome::ClusterFailed => &mut self.undecided,
         } += 1;
@@ -29,18 +31,18 @@ impl Tally {
 
     pub(crate) fn of(batch: &Batch) -> Self {
         let (failed, undecided) = (batch.failed + batch.timed_out, batch.incomplete + batch.cluster_failed);
-        Self { passed: batch.passed, untried: batch.untried, failed, undecided, last: None }
+        Self { passed: batch.passed, untried: batch.untried, skipped: batch.skipped, failed, undecided, last: None }
     }
 
     pub(crate) fn runs(self) -> u64 {
-        self.passed + self.untried + self.failed + self.undecided
+        self.passed + self.untried + self.skipped + self.failed + self.undecided
     }
 
     /// Its shares of so many runs.
     pub(crate) fn bar(self, running: u64, whole: u64) -> Markup {
         let shares = [
             ("bad", self.failed),
-            ("unsure", self.undecided + self.untried),
+            ("unsure", self.undecided + self.untried + self.skipped),
             ("good", self.passed),
             ("active", running),
         ];
@@ -121,7 +123,7 @@ pub fn outcome(outcome: Outcome) -> Markup {
     let class = match outcome {
         Outcome::Pass => "good",
         Outcome::Fail | Outcome::Timeout => "bad",
-        Outcome::Untried | Outcome::Incomplete | Outcome::ClusterFailed => "unsure",
+        Outcome::Untried | Outcome::Skipped | Outcome::Incomplete | Outcome::ClusterFailed => "unsure",
     };
     html! { span.badge.(class) { (word(outcome)) } }
 }

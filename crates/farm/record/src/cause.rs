@@ -129,7 +129,7 @@ impl Record {
     fn cause_in_words(&self) -> Option<Cause> {
         let says = |words| self.reason.as_deref().is_some_and(|reason| reason.contains(words));
         Some(match self.outcome? {
-            Outcome::Pass => return None,
+            Outcome::Pass | Outcome::Skipped => return None,
             Outcome::Untried => Cause::Untried,
             Outcome::Timeout => Cause::Limit,
             Outcome::Fail if says(" broke the assertion ") || says(" reached the unreachable ") => Cause::Assertion,
@@ -160,6 +160,20 @@ mod tests {
                 let whole = Record::merge(causes.map(|cause| Record::failed(cause, format_args!("{cause:?}"))));
                 assert_eq!((whole.cause, whole.reason), (Some(own), Some(format!("{own:?}"))));
             }
+        }
+    }
+
+    #[test]
+    fn a_skip_owes_no_fault_on_any_shard_and_hides_no_failure() {
+        let (kind, message) = (crate::AssertionKind::Reachable, lockstep_suite_plan::SKIPPED.to_owned());
+        let assertions = vec![crate::Assertion::new(kind, message, Some((0, true)))];
+        let skipping = Record { outcome: Some(Outcome::Pass), assertions, ..Record::default() };
+        let beside = |cause| Record::merge([skipping.clone(), Record::failed(cause, "")]).outcome;
+        for cause in [Cause::Early, Cause::MissedFault, Cause::Untried] {
+            assert_eq!(beside(cause), Some(Outcome::Skipped));
+        }
+        for cause in [Cause::Exited, Cause::Limit, Cause::Cancelled, Cause::LostHost] {
+            assert_eq!(beside(cause), Some(cause.outcome()));
         }
     }
 

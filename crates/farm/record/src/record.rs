@@ -22,19 +22,21 @@ pub enum Outcome {
     Incomplete,
     /// Its checks passed, but a fault that a sweep or a search generated for it never acted. So it has not survived that.
     Untried,
+    /// Its runner skipped every test that it had, and nothing failed. So it has tested nothing, and owes no fault.
+    Skipped,
 }
 
 impl Outcome {
     /// It ran to its end and nothing failed. Only a pass also had all its faults.
     pub fn is_clean(self) -> bool {
-        matches!(self, Self::Pass | Self::Untried)
+        matches!(self, Self::Pass | Self::Untried | Self::Skipped)
     }
 
     /// Where a cluster's shards disagree, the gravest counts.
     fn gravity(self) -> u8 {
         match self {
             Self::Pass => 0,
-            Self::Untried => 1,
+            Self::Untried | Self::Skipped => 1,
             Self::Incomplete => 2,
             Self::Timeout => 3,
             Self::Fail => 4,
@@ -409,7 +411,18 @@ impl Record {
         // One shard records all faults and forks, in their order. The rest must not depend on the placement either.
         let own_member = |event: &Event| event.member.filter(|_| event.kind != EventKind::Fault);
         whole.events.sort_by_key(|event| (event.at_ns, own_member(event)));
+        whole.excuse_skip();
         whole
+    }
+
+    /// Only the test's shard hears of a skip, and any other may have missed a fault. So this is for the whole to say.
+    fn excuse_skip(&mut self) {
+        use Cause::*;
+        let has_ended_well =
+            self.outcome.is_some() && matches!(self.cause(), None | Some(Untried | Early | MissedFault | Unchecked));
+        if has_ended_well && self.assertions.iter().any(|it| it.message == lockstep_suite_plan::SKIPPED) {
+            (self.outcome, self.cause, self.reason, self.culprit) = (Some(Outcome::Skipped), None, None, None);
+        }
     }
 
     /// Of all output, packets and assertions with their cluster times, the verdict and the final clock.

@@ -51,6 +51,9 @@ fn met_no_packet(fault: &Fault, episode: &Episode, record: &Record) -> bool {
 /// What the random faults of an episode, or of its branch with this index, came to.
 pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> (DrawnFaults, Reach) {
     let (mut drawn, mut reach) = <(DrawnFaults, Reach)>::default();
+    if record.outcome == Some(Outcome::Skipped) {
+        return (drawn, reach);
+    }
     let own = branch.into_iter().flat_map(|index| &episode.branches[index as usize].faults);
     let faults = Vec::from_iter(episode.faults.iter().chain(own).filter(|fault| fault.drawn).cloned());
     let spans = crate::run::pair(&faults, episode.latency_ns);

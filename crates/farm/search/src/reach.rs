@@ -42,7 +42,7 @@ impl Reach {
 
     pub(crate) fn note_outcome(&mut self, outcome: Outcome) {
         if !matches!(outcome, Outcome::Incomplete | Outcome::ClusterFailed) {
-            self.tried = self.tried.max(Some(outcome != Outcome::Untried));
+            self.tried = self.tried.max(Some(!matches!(outcome, Outcome::Untried | Outcome::Skipped)));
         }
     }
 

@@ -14,7 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 /// The version of the log and of every record in it. It goes up whenever the last release could not read a new record.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 /// Earlier formats were kept in etcd or in a file.
 pub const FIRST_FORMAT: u32 = 5;
 /// More than this is read or written on another thread, so that the lease is renewed meanwhile.

@@ -66,6 +66,7 @@ impl Batches<'_> {
             supersede_order: submission.supersede_order,
             outcomes: BTreeMap::new(),
             sweeps: <_>::default(),
+            skips: Some(<_>::default()),
             conclusion: None,
             untried: 0,
             fingerprints: <_>::default(),

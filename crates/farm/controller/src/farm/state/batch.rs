@@ -1,10 +1,12 @@
 //! A batch, and its record in the store.
 
 use super::{
+    bits,
     fitness::Fitnesses,
     kept::{Stored, kept_folder},
     queue::Queue,
     record::Lease,
+    skips::Skips,
     uncommitted::{Change, Uncommitted},
     verdict::{CHUNK_VERDICTS, VerdictRecord, verdict_folders, verdict_key},
 };
@@ -12,7 +14,6 @@ use crate::{
     source::{self, Rank},
     store::Write,
 };
-use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, SearchSettings, Submission, Team};
 use lockstep_episode::{Episode, Source, derive_seed, units::format_date};
 use lockstep_search::failure::Fingerprint;
@@ -67,6 +68,9 @@ pub struct BatchRecord {
     /// Of the same verdicts.
     #[serde(default)]
     pub sweeps: lockstep_search::Sweeps,
+    /// Of the same verdicts. A batch that began under 38a5cfa4 or earlier has none.
+    #[serde(default)]
+    pub skips: Option<Skips>,
     /// That of a search, once it has ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conclusion: Option<api::BatchConclusion>,
@@ -136,16 +140,12 @@ pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
 impl BatchRecord {
     /// Notes what clients need to know of its submission.
     pub fn note(&mut self, submission: &Submission) {
-        let (mut namesakes, mut bytes) = (RoaringBitmap::from_iter(submission.namesakes()), Vec::new());
-        namesakes.optimize();
-        namesakes.serialize_into(&mut bytes).expect("a vector takes any bytes");
         (self.keep_warps, self.namesakes) = (submission.keep_warps, Vec::new());
-        self.namesake_bits = Some(BASE64_STANDARD.encode(bytes));
+        self.namesake_bits = Some(bits::encode(RoaringBitmap::from_iter(submission.namesakes())));
     }
 
     pub fn namesakes(&self) -> Vec<u32> {
-        let read = |bits| RoaringBitmap::deserialize_from(&BASE64_STANDARD.decode(bits).ok()?[..]).ok();
-        self.namesake_bits.as_ref().and_then(read).map_or_else(|| self.namesakes.clone(), Vec::from_iter)
+        self.namesake_bits.as_deref().and_then(bits::decode).map_or_else(|| self.namesakes.clone(), Vec::from_iter)
     }
 }
 
@@ -262,7 +262,7 @@ impl Batch {
         // A cancel may come when nothing is left to stop.
         let has_all_verdicts = self.record.outcomes.values().sum::<u64>() >= self.record.slots;
         let is_whole = self.record.left_out == 0 && (self.record.state == BatchState::Finished || has_all_verdicts);
-        let flaws = is_whole.then(|| self.record.sweeps.flaws());
+        let flaws = is_whole.then(|| self.record.skips.iter().flat_map(Skips::flaws).chain(self.record.sweeps.flaws()));
         let batch = api::Batch {
             conclusion: self.record.conclusion.clone(),
             id: id.to_owned(),
@@ -278,6 +278,7 @@ impl Batch {
             running: self.queue.as_ref().map_or(0, |queue| queue.running(self.record.state)),
             passed: count(Outcome::Pass),
             untried: count(Outcome::Untried),
+            skipped: count(Outcome::Skipped),
             failed: count(Outcome::Fail),
             timed_out: count(Outcome::Timeout),
             incomplete: count(Outcome::Incomplete),
@@ -304,6 +305,7 @@ impl Batch {
     pub fn end(&mut self, state: BatchState, date_s: u64) {
         (self.queue, self.record.state, self.record.ended_at_s) = (None, state, Some(date_s));
         self.record.sweeps.keep_flawed(MAX_UNTESTED);
+        self.record.skips.iter_mut().for_each(|skips| skips.keep_flawed(MAX_UNTESTED));
     }
 
     /// A cancel overrides how its search would end.
@@ -333,6 +335,9 @@ impl Batch {
         self.note_failures(&verdict.failures);
         let episode = if verdict.is_replay { 0 } else { verdict.slot.job % self.record.files };
         self.record.sweeps.add(episode, verdict.sweep(), &verdict.drawn, &verdict.reach);
+        if let Some(skips) = &mut self.record.skips {
+            skips.add(episode, verdict.name.as_deref().unwrap_or_default(), verdict.outcome == Outcome::Skipped);
+        }
     }
 
     /// The verdicts that fill chunks, and once it has ended all that are left.

@@ -62,6 +62,7 @@ impl Uncommitted {
                 *match outcome {
                     Outcome::Pass => &mut batch.passed,
                     Outcome::Untried => &mut batch.untried,
+                    Outcome::Skipped => &mut batch.skipped,
                     Outcome::Fail => &mut batch.failed,
                     Outcome::Timeout => &mut batch.timed_out,
                     Outcome::Incomplete => &mut batch.incomplete,

@@ -136,6 +136,35 @@ mod tests {
     }
 
     #[test]
+    fn each_episode_needs_a_test_that_ran_whenever_the_leader_changes() {
+        for (second, result) in [("pass", BatchResult::Passed), ("skipped", BatchResult::Incomplete)] {
+            let mut stored = json!({
+                "submission": "", "files": 2, "repeat": 1, "slots": 4, "submitted_at_ns": 0, "state": "running",
+                "outcomes": {}, "removed": false, "skips": crate::farm::state::skips::Skips::default(),
+            });
+            for (job, outcome) in [(0, "pass"), (1, "skipped"), (0, "skipped"), (1, second)] {
+                let mut batch = Batch::new(from_value(stored).unwrap());
+                let slot = Slot { job, trunk: 0, branch: Some(0) };
+                let verdict = json!({ "slot": slot, "outcome": outcome, "cluster": ClusterId(1), "term": 1 });
+                batch.count(&from_value(verdict).unwrap());
+                stored = json!(batch.record);
+            }
+            let mut batch = Batch::new(from_value(stored).unwrap());
+            batch.end(lockstep_api::BatchState::Finished, 1);
+            assert_eq!(batch.describe("b").conclusion.unwrap().result, result);
+        }
+    }
+
+    #[test]
+    fn what_38a5cfa4_stored_of_a_skipped_test_opens_as_skipped() {
+        for outcome in [Outcome::Pass, Outcome::Untried] {
+            let record = Record { outcome: Some(outcome), ..Record::default() };
+            let stored = Report { skipped: true, ..Report::new("e".into(), &record, <_>::default(), Vec::new()) };
+            assert_eq!(from_value::<Report>(json!(stored)).unwrap().outcome, Outcome::Skipped);
+        }
+    }
+
+    #[test]
     fn what_9b1f49ad_stored_of_an_untried_branch_opens_as_untried() {
         let slot = Slot { job: 0, trunk: 0, branch: Some(0) };
         let stored = json!({ "slot": slot, "outcome": "pass", "cluster": ClusterId(1), "term": 1, "untried": true });
