@@ -258,6 +258,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 
 ### The queue and resources
 
+- [Room that is granted is set aside](reserving-room.md). A check for memory returns a grant, and unpacking stops short of a full disk.
 - [How much work a host is given](admission.md). A host is given work by the measured share of a core that each cluster uses, and not by a count. *Partly superseded by [small-hosts](small-hosts.md) and [last-wave](last-wave.md).*
 - [A farm of small hosts](small-hosts.md). A batch's episode is tried on one host first, and is spread only after it has run out of memory there.
 - [What clusters share on a host](shortages.md). A shortage halves a host's work, and counts against an episode only if the episode was alone.

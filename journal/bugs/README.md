@@ -79,7 +79,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | time | wrong answer | open |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | assertions | wrong answer | open |
 | [balancer-leaves-a-new-connection-hanging](balancer-leaves-a-new-connection-hanging.md) | `kubectl exec` can hang after a control plane is lost | kubernetes | hang | open |
-| [drain-sends-a-fork-to-a-host-that-is-too-small](drain-sends-a-fork-to-a-host-that-is-too-small.md) | A drain sends a fork to a host that is too small | moves | slow | open |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | time | slow | open |
 | [start-of-a-saved-cluster-is-refused-once](start-of-a-saved-cluster-is-refused-once.md) | `start` of a saved cluster is refused once | moves | lesser | open |
 | [harmless-threads-traceback-makes-another-cause](harmless-threads-traceback-makes-another-cause.md) | A harmless thread's traceback makes another cause | causes | lesser | open |
@@ -251,6 +250,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 |---|---|---|---|---|
 | [search-discards-a-no-verdict-run-that-it-keeps](search-discards-a-no-verdict-run-that-it-keeps.md) | A search discarded a run with no verdict that it meant to keep | searches | loss | fixed |
 | [search-overwrites-anothers-summary](search-overwrites-anothers-summary.md) | A search overwrote another episode's `search.json` | searches | loss | fixed |
+| [search-passes-while-its-hosts-are-drained](search-passes-while-its-hosts-are-drained.md) | A search passed while its hosts were drained | searches | false pass | fixed |
 | [collect-by-id-takes-a-shrunk-run-for-the-whole-plan](collect-by-id-takes-a-shrunk-run-for-the-whole-plan.md) | `collect ID` takes a shrunk run for the whole plan | searches | false pass | fixed |
 | [mute-that-matches-a-members-name-hides-its-assertions-in-retry](mute-that-matches-a-members-name-hides-its-assertions-in-retry.md) | A mute that matched a member's name hid its assertions in `search` and `retry` | searches | false pass | fixed |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | searches | false pass | fixed |
@@ -1145,6 +1145,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [backup-on-seaweedfs-lacks-results-after-a-deletion](backup-on-seaweedfs-lacks-results-after-a-deletion.md) | A backup on SeaweedFS lacked results after a deletion | store | loss | fixed |
 | [abandoned-backup-replaces-a-batch-of-the-same-name](abandoned-backup-replaces-a-batch-of-the-same-name.md) | A backup of a history that was given up replaced a batch of the same name | store | loss | fixed |
 | [abandoned-backup-replaces-the-upgraded-log](abandoned-backup-replaces-the-upgraded-log.md) | A backup of a history that was given up replaced an upgrade's log | store | loss | fixed |
 | [backup-during-a-fork-deletes-its-copies-results](backup-during-a-fork-deletes-its-copies-results.md) | A backup from the middle of a fork deletes its copies' results | store | loss | fixed |
@@ -1447,6 +1448,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [slow-link-between-two-hosts-loses-a-moving-cluster](slow-link-between-two-hosts-loses-a-moving-cluster.md) | A slow link between two hosts lost a moving cluster | moves | loss | fixed |
+| [drain-sends-a-fork-to-a-host-that-is-too-small](drain-sends-a-fork-to-a-host-that-is-too-small.md) | A drain sent a fork to a host that was too small | moves | loss | fixed |
+| [drain-of-forks-kills-the-new-hosts-agent](drain-of-forks-kills-the-new-hosts-agent.md) | Forks that were drained together killed their new host's agent | moves | loss | fixed |
 | [agent-that-is-stopped-alone-loses-large-results](agent-that-is-stopped-alone-loses-large-results.md) | An agent that was stopped alone lost a caller's output with its large results | moves | loss | fixed |
 | [cluster-of-start-until-cannot-move](cluster-of-start-until-cannot-move.md) | A cluster of `start --until` could not move before that time | moves | loss | fixed |
 | [cluster-that-moves-back-loses-its-files](cluster-that-moves-back-loses-its-files.md) | A cluster that moved back lost its files | moves | loss | fixed |
@@ -1492,6 +1496,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [one-teams-image-takes-the-disk-of-anothers-cluster](one-teams-image-takes-the-disk-of-anothers-cluster.md) | One team's image took the disk of another's cluster | queue | loss | fixed |
 | [agent-ignores-its-memory-limit](agent-ignores-its-memory-limit.md) | An agent did not see its own control group's limit | queue | loss | fixed |
 | [agent-that-starts-in-a-shortage-of-disk-gives-up](agent-that-starts-in-a-shortage-of-disk-gives-up.md) | An agent that first starts in a shortage of disk gives good episodes up | queue | wrong answer | fixed |
 | [fork-ignores-the-agents-own-memory](fork-ignores-the-agents-own-memory.md) | A fork's estimate left out the agent's own memory | queue | wrong answer | fixed |

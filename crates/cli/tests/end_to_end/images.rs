@@ -107,6 +107,26 @@ fn a_disk_that_fills_while_an_images_folders_are_made_gives_no_verdict() {
 }
 
 #[test]
+fn an_image_or_an_upload_leaves_running_clusters_their_room_on_a_disk() {
+    let (images, nodes) = (with_images(), crate::support::nodes::Nodes::new(1));
+    // Each would leave 8 MiB or less of the disk's 48.
+    images.shell("head -c 38M /dev/zero > upper/large; head -c 40M /dev/zero > large");
+    pack_image(&images);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    nodes.write("e.toml", verdict_member("m", &["sh", "-c", "sleep 9; head -c 10M /dev/zero"]));
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+    let [image, upload] = ["image.tar", "large"].map(|name| images.path(name));
+    for (batch, key) in
+        [("image", format!("image = {image:?}")), ("upload", format!("files = {{ '/f' = {upload:?} }}"))]
+    {
+        nodes.submit(batch, &(verdict_member("m", &["sh", "-c", "true"]) + &key), &[]);
+        let report = nodes.collect(batch, 3).remove(0);
+        assert!(report["reason"].to_string().contains("MiB for running clusters"), "{report}");
+    }
+    assert_eq!(nodes.finish(&id)["outcome"], "pass");
+}
+
+#[test]
 fn an_archive_gives_the_files_command_and_environment_on_every_host() {
     let scratch = with_images();
     let episode = "[[member]]\nname = 'box'\ncount = 2\nimage = 'image.tar'\nenv = { B = '{name}' }\nverdict = true";

@@ -21,7 +21,7 @@ use std::{
 };
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
-pub const VERSION: u32 = 10;
+pub const VERSION: u32 = 11;
 /// A record or a call that is larger than this is a parcel.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 /// An output up to this size travels with its record, and is stored in one object with it.

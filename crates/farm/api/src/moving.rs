@@ -29,8 +29,8 @@ pub enum Step {
     /// Takes a fenced shard's snapshot.
     Pack,
     /// Makes a prepared shard from that snapshot, and leaves it fenced too. It waits longer for a transfer that seems to
-    /// have stalled for each earlier try that has failed.
-    Arrive { attempt: Move, failures: u32 },
+    /// have stalled for each earlier try that has failed. `left_ms` is the time until its drain's deadline.
+    Arrive { attempt: Move, failures: u32, left_ms: Option<u64> },
 }
 
 /// A shard that has been fenced.

@@ -125,8 +125,8 @@ impl Unreadable {
     }
 }
 
-/// Fails unless there is memory to decode a file of this length.
-type CheckRoom = fn(u64) -> io::Result<()>;
+/// Sets aside the memory to decode a file of this length, for as long as its result lives.
+type Grant<T> = fn(u64) -> io::Result<T>;
 
 impl Piece {
     /// `version` names the build that wrote it.
@@ -137,7 +137,7 @@ impl Piece {
         replace(&folder.join(part.to_string()), &bytes)
     }
 
-    fn read(folder: &Path, part: u16, version: &str, check_room: CheckRoom) -> Result<Self, Unreadable> {
+    fn read<T>(folder: &Path, part: u16, version: &str, grant: Grant<T>) -> Result<Self, Unreadable> {
         let damaged = |why: &dyn std::fmt::Display| Unreadable::Damaged(format!("{FOLDER}/{part}: {why}"));
         let path = folder.join(part.to_string());
         // An upload may hold links, which would lead to the host's own files.
@@ -169,7 +169,7 @@ impl Piece {
         if format != FORMAT || hasher.finalize() != sum[..] {
             return Err(damaged(&"its checksum is wrong"));
         }
-        check_room(len)?;
+        let _room = grant(len)?;
         file.rewind()?;
         file.take(summed_bytes).read_to_end(&mut bytes)?;
         let body = bytes.get(format.len() + recorded.len() + 2..).unwrap_or_default();
@@ -204,10 +204,10 @@ pub struct Recording {
 
 impl Recording {
     /// Reads what this `version` of Lockstep wrote.
-    pub fn read(folder: &Path, version: &str, check_room: CheckRoom) -> Result<Self, Unreadable> {
-        let mut pieces = vec![Piece::read(folder, 0, version, check_room)?];
+    pub fn read<T>(folder: &Path, version: &str, grant: Grant<T>) -> Result<Self, Unreadable> {
+        let mut pieces = vec![Piece::read(folder, 0, version, grant)?];
         for part in 1..pieces[0].parts {
-            pieces.push(Piece::read(folder, part, version, check_room)?);
+            pieces.push(Piece::read(folder, part, version, grant)?);
         }
         let places =
             pieces.iter().enumerate().flat_map(|(part, piece)| (0..piece.members.len()).map(move |nth| (part, nth)));

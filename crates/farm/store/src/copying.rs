@@ -8,7 +8,7 @@ use super::{
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use lockstep_api::{ByteStream, ErrorKind, Result, seal};
+use lockstep_api::{ByteStream, ClusterId, ErrorKind, Result, seal};
 use lockstep_packing::upload;
 use lockstep_state::Lease;
 use object_store::path::Path;
@@ -24,6 +24,16 @@ pub struct Passed {
     pub bytes: u64,
     /// Whether it is as its seal or its name says. Only then is it copied.
     pub is_intact: bool,
+}
+
+/// Where a store keeps something that a farm's state names.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    /// By its digest.
+    File(String),
+    /// By the name of its folder.
+    Batch(String),
+    Results(ClusterId),
 }
 
 /// One try at that.
@@ -70,6 +80,19 @@ impl Objects {
         }
         names.retain(|name| name != MARK && !name.starts_with("v1/snapshots/"));
         Ok((names, unlisted))
+    }
+
+    /// The names of the objects that may be in one place. Some stores end a listing of many folders early, and this is none.
+    pub async fn names_in(&self, place: &Place) -> Result<Vec<String>> {
+        let folder = match place {
+            Place::File(digest) => return Ok(vec![format!("{}/{digest}", crate::FILES)]),
+            Place::Batch(folder) => crate::files::folder_of(folder),
+            Place::Results(cluster) => crate::results::folder_of(*cluster),
+        };
+        let readable = self
+            .walk(folder.as_ref())
+            .filter(|it| future::ready(!it.as_ref().is_err_and(|error| error.kind == ErrorKind::Damaged)));
+        readable.map_ok(|object| object.location.to_string()).try_collect().await
     }
 
     /// The same objects, as if there were only those with these names.

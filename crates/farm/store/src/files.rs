@@ -37,7 +37,7 @@ fn file(digest: &str) -> Path {
     Path::from(format!("{FILES}/{digest}"))
 }
 
-fn folder_of(batch: &str) -> Path {
+pub(crate) fn folder_of(batch: &str) -> Path {
     Path::from(format!("{BATCHES}/{batch}"))
 }
 

@@ -44,6 +44,7 @@ mod unwritten;
 mod walking;
 
 pub use archive::Archive;
+pub use copying::Place;
 pub use ending::Files;
 pub use files::FILES;
 pub use folder::make_folder;

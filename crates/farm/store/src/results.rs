@@ -75,7 +75,7 @@ pub fn unknown_cluster(id: ClusterId) -> Error {
     ErrorKind::NotFound.because(format!("no cluster has the id {id}"))
 }
 
-fn folder_of(cluster: ClusterId) -> Path {
+pub(crate) fn folder_of(cluster: ClusterId) -> Path {
     Path::from(format!("{RESULTS}/{cluster}"))
 }
 

@@ -1,8 +1,15 @@
 //! The memory that an agent has to work with.
 
-use std::{fs, path::Path};
+use parking_lot::{Condvar, Mutex};
+use std::{
+    fs,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 const MAX_RESERVE_BYTES: u64 = 4 << 30;
+/// For so long, work that fits only without others' grants waits to see how much those leave.
+const GRANT_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Memory {
     pub total_bytes: u64,
@@ -31,9 +38,51 @@ pub fn memory_bytes() -> u64 {
     measure().total_bytes
 }
 
-pub fn check_room(needed_bytes: u64) -> Result<(), crate::Error> {
-    let free_bytes = measure().free_bytes;
-    if needed_bytes > free_bytes { Err(crate::Error::NoRoom { needed_bytes, free_bytes }) } else { Ok(()) }
+/// The memory that has been granted, and that the host may still show as free.
+struct Grants {
+    bytes: Mutex<u64>,
+    ended: Condvar,
+}
+
+/// Memory that is granted to nobody else. Hold it until that memory has been filled, or is no longer wanted.
+#[must_use]
+pub struct Grant<'a> {
+    bytes: u64,
+    of: &'a Grants,
+}
+
+impl Grants {
+    const fn new() -> Self {
+        Self { bytes: Mutex::new(0), ended: Condvar::new() }
+    }
+
+    /// What others have filled of their grants counts twice, so it measures again as each of those ends.
+    fn take(&self, needed_bytes: u64, until: Instant, free: impl Fn() -> u64) -> Result<Grant<'_>, crate::Error> {
+        let mut granted = self.bytes.lock();
+        loop {
+            let shown_bytes = free();
+            let free_bytes = shown_bytes.saturating_sub(*granted);
+            if needed_bytes <= free_bytes {
+                *granted += needed_bytes;
+                return Ok(Grant { bytes: needed_bytes, of: self });
+            } else if needed_bytes > shown_bytes || self.ended.wait_until(&mut granted, until).timed_out() {
+                return Err(crate::Error::NoRoom { needed_bytes, free_bytes });
+            }
+        }
+    }
+}
+
+impl Drop for Grant<'_> {
+    fn drop(&mut self) {
+        *self.of.bytes.lock() -= self.bytes;
+        self.of.ended.notify_all();
+    }
+}
+
+/// Sets free memory aside, or refuses. A caller that holds a grant already would wait for itself.
+pub fn grant(bytes: u64) -> Result<Grant<'static>, crate::Error> {
+    static GRANTS: Grants = Grants::new();
+    GRANTS.take(bytes, Instant::now() + GRANT_PATIENCE, || measure().free_bytes)
 }
 
 /// What one version of control groups calls things.
@@ -85,6 +134,35 @@ fn within_groups(machine: Memory, mount: &Path, membership: &str) -> Memory {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    #[test]
+    fn memory_is_granted_only_once() {
+        let grants = Grants::new();
+        let take = |bytes| grants.take(bytes, Instant::now(), || 300);
+        let first = take(170).unwrap();
+        assert!(matches!(take(170), Err(crate::Error::NoRoom { needed_bytes: 170, free_bytes: 130 })));
+        assert!(take(130).is_ok());
+        drop(first);
+        assert!(take(300).is_ok());
+    }
+
+    #[test]
+    fn a_request_that_waits_for_another_goes_by_what_that_one_leaves() {
+        for (left_bytes, fits) in [(130, false), (200, true)] {
+            let (grants, free, (measured, waits)) = (Grants::new(), AtomicU64::new(300), std::sync::mpsc::channel());
+            let until = Instant::now() + Duration::from_secs(3600);
+            let first = grants.take(170, until, || 300).unwrap();
+            let measure = || (free.load(SeqCst), measured.send(())).0;
+            std::thread::scope(|scope| {
+                let second = scope.spawn(|| grants.take(170, until, measure).is_ok());
+                waits.recv().unwrap();
+                free.store(left_bytes, SeqCst);
+                drop(first);
+                assert_eq!(second.join().unwrap(), fits);
+            });
+        }
+    }
 
     #[test]
     fn the_tightest_group_from_its_own_upwards_limits_it() {

@@ -83,9 +83,8 @@ impl Replay {
         base: &BaseView,
     ) -> Result<Self, Unfit> {
         // A file is in memory beside what is decoded from it, which is mostly bytes.
-        let check_room =
-            |bytes: u64| Ok(crate::memory::check_room(bytes.saturating_mul(4)).map_err(lockstep_api::Error::from)?);
-        let recording = Recording::read(folder, &VERSION, check_room)?;
+        let grant = |bytes: u64| Ok(crate::memory::grant(bytes.saturating_mul(4)).map_err(lockstep_api::Error::from)?);
+        let recording = Recording::read(folder, &VERSION, grant)?;
         if recording.member_count() != episode.members.len() {
             return Err("the recording is of another episode".to_owned().into());
         }

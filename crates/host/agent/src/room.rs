@@ -1,5 +1,5 @@
-//! A cluster that cannot write its output fails, while a snapshot or a client's copy can be made again. So those stop
-//! short of a full disk.
+//! A cluster that cannot write its output fails, while a snapshot, a client's copy or an unpacked upload can be made
+//! again. So those stop short of a full disk.
 
 use crate::memory;
 use futures_util::StreamExt;
@@ -34,6 +34,11 @@ pub fn check_spare(beside: &File, bytes: u64) -> io::Result<()> {
         return Err(io::Error::new(io::ErrorKind::StorageFull, why));
     }
     Ok(())
+}
+
+/// The same for whatever is unpacked in a folder.
+pub fn spare_in(folder: &Path) -> impl Fn(u64) -> io::Result<()> {
+    move |bytes| check_spare(&File::open(folder)?, bytes)
 }
 
 /// The same for each chunk of a stream that is being written to a folder.

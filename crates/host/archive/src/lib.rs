@@ -4,11 +4,13 @@
 //! [`WouldBlock`](io::ErrorKind::WouldBlock), the same call can be made again later, so no thread has to wait for a sender.
 
 mod reader;
+mod sparing;
 #[cfg(test)]
 mod tests;
 mod unpacker;
 
 pub use reader::{Entry, Reader};
+pub use sparing::{CheckRoom, Sparing};
 pub use tar_core::EntryType;
 pub use unpacker::{MAX_ENTRIES, MAX_HOLE_BYTES, Unpacker};
 

@@ -1,6 +1,7 @@
 //! Finds an image's configuration and layers in an archive, and checks them against their digests.
 
 use crate::{about, blame, invalid, plain_path, tree::Tree};
+use lockstep_archive::{CheckRoom, Sparing};
 use lockstep_episode::limits::MAX_DURATION_NS;
 use lockstep_stamps::Seal;
 use oci_spec::image::{
@@ -71,15 +72,18 @@ impl Contents for Tree {
 }
 
 /// Takes an archive's files out into the new folder `scratch`.
-pub fn extract(archive: File, scratch: &Path) -> io::Result<Tree> {
+pub fn extract(archive: File, scratch: &Path, check_room: CheckRoom) -> io::Result<Tree> {
     fs::create_dir(scratch)?;
     let mut contents = Tree::new(scratch);
-    contents.lay(decompressed(archive)?).map_err(about("it is damaged, or not a tar archive (plain, gzip or zstd)"))?;
+    contents.lay(Sparing::new(decompressed(archive)?, check_room)).map_err(|error| match blame(&error) {
+        io::ErrorKind::InvalidData => about("it is damaged, or not a tar archive (plain, gzip or zstd)")(error),
+        _ => error,
+    })?;
     Ok(contents)
 }
 
 /// Builds the image in the new folder `root`, from an archive's files.
-pub fn unpack(contents: &Tree, root: &Path) -> io::Result<(Settings, Seal)> {
+pub fn unpack(contents: &Tree, root: &Path, check_room: CheckRoom) -> io::Result<(Settings, Seal)> {
     fs::create_dir(root)?;
     let mut image = Tree::new(root);
     let parts = parts(contents)?;
@@ -92,7 +96,7 @@ pub fn unpack(contents: &Tree, root: &Path) -> io::Result<(Settings, Seal)> {
         return Err(invalid(format!("it has {} layers and digests for {}", parts.layers.len(), digests.len())));
     }
     for (number, (path, digest)) in (1..).zip(parts.layers.iter().zip(digests)) {
-        lay_checked(&mut image, contents, path, digest).map_err(about(format_args!("layer {number}")))?;
+        lay_checked(&mut image, contents, path, digest, check_room).map_err(about(format_args!("layer {number}")))?;
     }
     let settings = config.config().clone().unwrap_or_default();
     // Container runtimes make these, so builders need not. One that the image has no place for matters only to a program that uses it.
@@ -107,9 +111,9 @@ pub fn unpack(contents: &Tree, root: &Path) -> io::Result<(Settings, Seal)> {
     Ok((Settings { config: settings, health_check }, Seal::with(root, &image.files)?))
 }
 
-fn lay_checked(image: &mut Tree, contents: &Tree, path: &str, digest: &str) -> io::Result<()> {
+fn lay_checked(image: &mut Tree, contents: &Tree, path: &str, digest: &str, check_room: CheckRoom) -> io::Result<()> {
     let mut layer = Hashing(decompressed(open(contents, path)?)?, Sha256::new());
-    image.lay(&mut layer)?;
+    image.lay(Sparing::new(&mut layer, check_room))?;
     io::copy(&mut layer.by_ref().take(crate::MAX_IMAGE_BYTES), &mut io::sink())?;
     if format!("sha256:{:x}", layer.1.finalize()) != digest {
         return Err(invalid("it is damaged: its contents do not match its digest".to_owned()));

@@ -4,6 +4,7 @@ use crate::{
     archive::{self, Settings},
     tree::Tree,
 };
+use lockstep_archive::CheckRoom;
 use lockstep_stamps::Seal;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -44,7 +45,7 @@ fn count_entries(root: &Path) -> usize {
 }
 
 /// The root folder and settings of an archive or an OCI layout, which is unpacked if this is the first time.
-pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Settings)> {
+pub fn unpacked(image: &Path, cache: &Path, check_room: CheckRoom) -> io::Result<(PathBuf, Settings)> {
     let layout = image.is_dir().then(|| Tree::new(image));
     // A layout's index names all the rest by digest.
     let file = match &layout {
@@ -72,8 +73,9 @@ pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Settings)> {
         crate::tree::remove(&leftover?.path())?;
     }
     let work = tempfile::tempdir_in(&entry)?;
-    let contents = layout.map_or_else(|| archive::extract(file, &work.path().join("archive")), Ok)?;
-    let (settings, seal) = archive::unpack(&contents, &root).inspect_err(|_| _ = crate::tree::remove(&root))?;
+    let contents = layout.map_or_else(|| archive::extract(file, &work.path().join("archive"), check_room), Ok)?;
+    let (settings, seal) =
+        archive::unpack(&contents, &root, check_room).inspect_err(|_| _ = crate::tree::remove(&root))?;
     let receipt = Receipt { boot_id, entries: count_entries(&root), settings };
     seal.check()?;
     remember(&root, seal);

@@ -23,10 +23,15 @@ const MAX_HEADER_BYTES: usize = 64 << 20;
 /// An archive or an OCI layout is unpacked under `cache`, once, however many threads and processes ask. Its settings are laid
 /// under the member's own. An error of kind [`InvalidData`](io::ErrorKind::InvalidData) is the image's fault.
 pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
+    prepare_within(member, cache, &|_| Ok(()))
+}
+
+/// The same on a disk that others need too.
+pub fn prepare_within(member: &mut Member, cache: &Path, check_room: lockstep_archive::CheckRoom) -> io::Result<()> {
     let Some(Source::Local(mut root)) = member.image.clone() else { return Ok(()) };
     if is_packed(&root) {
         let (unpacked, archive::Settings { config: settings, health_check }) =
-            cache::unpacked(&root, cache).map_err(|error| {
+            cache::unpacked(&root, cache, check_room).map_err(|error| {
                 io::Error::new(blame(&error), format!("the image of {} cannot be used: {error}", member.name))
             })?;
         root = unpacked;
@@ -88,7 +93,7 @@ fn is_packed(image: &Path) -> bool {
 
 /// Where this machine has a path of an image, which is unpacked as by [`prepare`].
 pub fn find(image: &Path, cache: &Path, path: &Path) -> io::Result<Option<std::path::PathBuf>> {
-    let root = if is_packed(image) { cache::unpacked(image, cache)?.0 } else { image.to_owned() };
+    let root = if is_packed(image) { cache::unpacked(image, cache, &|_| Ok(()))?.0 } else { image.to_owned() };
     Ok(Tree::new(&root).find(path).ok())
 }
 

@@ -17,7 +17,7 @@ pub async fn show(client: &Client, id: &str, printer: Printer) -> Result<Infalli
         tokio::time::sleep(Ticker::GAP).await;
         let batch = client.batch(id).await?;
         if let Some(reason) = batch.waiting_for.as_ref().filter(|_| batch.waiting_for != waiting_for) {
-            ticker.waiting(reason);
+            ticker.waiting(format_args!("{reason}; --for stands still while nothing runs"));
         }
         waiting_for = batch.waiting_for;
         let status = client.search(id).await?;

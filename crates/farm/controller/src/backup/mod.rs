@@ -12,11 +12,11 @@ use crate::{
     Objects, farm,
     identity::{Halt, check_against, holds_work},
 };
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{Error, ErrorKind, Result};
 use lockstep_state::{Follower, State, seal};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 const CONTENTS: &str = "backup";
 const OBJECTS_AT_ONCE: usize = 32;
@@ -81,28 +81,40 @@ pub async fn back_up(objects: &Objects, to: &Objects) -> Result<Summary> {
         Contents { state: follower.look().await?.ok_or_else(no_farm)?.clone(), objects: BTreeMap::new() };
     check_whole(&contents.state)?;
     objects.find_twins(&contents.state).await?;
-    let (names, mut damage) = objects.names().await?;
-    let copy = async |name: String| (objects.pass_through(&name, Some(to)).await, name);
-    let (mut copies, mut altered) = (stream::iter(names).map(copy).buffer_unordered(OBJECTS_AT_ONCE), Vec::new());
-    while let Some((copied, name)) = copies.next().await {
-        match copied {
-            Err(error) if error.kind == ErrorKind::Damaged => damage.push(error.message),
-            Ok(Some(passed)) if !passed.is_intact => altered.push(name),
-            passed => contents.objects.extend(passed?.map(|passed| (name, passed.digest))),
+    let (mut names, mut damage) = objects.names().await?;
+    let (first, mut altered, mut tried, mut asked) =
+        (contents.state.position(), Vec::new(), HashSet::new(), BTreeSet::new());
+    let (later, lacking) = loop {
+        let copy = async |name: String| (objects.pass_through(&name, Some(to)).await, name);
+        names.retain(|name| tried.insert(name.clone()));
+        let mut copies = stream::iter(names).map(copy).buffer_unordered(OBJECTS_AT_ONCE);
+        while let Some((copied, name)) = copies.next().await {
+            match copied {
+                Err(error) if error.kind == ErrorKind::Damaged => damage.push(error.message),
+                Ok(Some(passed)) if !passed.is_intact => altered.push(name),
+                passed => contents.objects.extend(passed?.map(|passed| (name, passed.digest))),
+            }
         }
-    }
-    let first = contents.state.position();
-    let later = follower.look().await?.filter(|later| later.follows(first) && later.position().epoch == first.epoch);
-    let later = later.ok_or_else(|| ErrorKind::Conflict.because("the store was replaced or restored meanwhile"))?;
-    if holds_work(&later.records) {
-        objects.check_mounted().await?;
-    }
-    // Objects are deleted only once the state says so, and the copy may lack those.
-    farm::drop_deleted(&mut contents.state.records, &later.records)?;
+        let later =
+            follower.look().await?.filter(|later| later.follows(first) && later.position().epoch == first.epoch);
+        let later = later.ok_or_else(|| ErrorKind::Conflict.because("the store was replaced or restored meanwhile"))?;
+        if holds_work(&later.records) {
+            objects.check_mounted().await?;
+        }
+        // Objects are deleted only once the state says so, and the copy may lack those.
+        farm::drop_deleted(&mut contents.state.records, &later.records)?;
+        // An earlier try may have left more, which no restore would copy.
+        let listed = to.only(|name| contents.objects.contains_key(name)).await?;
+        let mut lacking = farm::lacking(&contents.state.records, &listed, &contents.objects).await?;
+        lacking.places.retain(|place| asked.insert(place.clone()));
+        if lacking.places.is_empty() {
+            break (later, Vec::from_iter(lacking.lines));
+        }
+        // A listing may leave out what the store has, so nothing is lacking until it has been asked for by name.
+        let found = stream::iter(lacking.places).map(async |place| objects.names_in(&place).await);
+        names = found.buffer_unordered(OBJECTS_AT_ONCE).try_concat().await?;
+    };
     farm::keep_revocations(&mut contents.state, later)?;
-    // An earlier try may have left more, which no restore would copy.
-    let listed = to.only(|name| contents.objects.contains_key(name)).await?;
-    let lacking = farm::lacking(&contents.state.records, &listed, &contents.objects).await?;
     to.put_whole(CONTENTS, seal(CONTENTS, &contents)).await?;
     altered.retain(|name| !lacking.iter().any(|line| owner_of(name).is_some_and(|owner| line.contains(owner))));
     damage.extend(altered.iter().map(|name| format!("{name} has been altered in the object store")));

@@ -21,6 +21,8 @@ const IDLE_GAP: Duration = Duration::from_millis(250);
 const LEAST_AGE: Duration = Duration::from_secs(2);
 /// For each host. An agent packs fewer at once, and a cluster stands still while it waits for that.
 pub(super) const MOVES_AT_ONCE: usize = 4;
+/// A shard waits so long for a host that surely has room for it, before it tries one that may have.
+const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 /// The deadline that an agent repeats differs by the time on the way.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
 
@@ -100,6 +102,7 @@ impl Leader {
             } else if cluster.moves.unfit.is_empty() {
                 cluster.moves.setback = Some(("no other host is up and has room for it".to_owned(), Instant::now()));
                 cluster.moves.is_stuck = true;
+                cluster.moves.roomless_since.get_or_insert_with(Instant::now);
             }
         }
     }
@@ -127,7 +130,8 @@ impl Leader {
         farm.give_up_vain_moves(host);
         for id in farm.clusters_on(host) {
             farm.clusters.modify(id, |Cluster { moves, .. }| {
-                (moves.unfit, moves.shunned, moves.setback, moves.failures, moves.is_stuck) = Default::default()
+                (moves.unfit, moves.shunned, moves.setback, moves.failures, moves.is_stuck) = Default::default();
+                moves.roomless_since = None;
             });
         }
         self.may_move.notify_one();
@@ -165,10 +169,11 @@ fn has_gone_for_good(host: &Host) -> bool {
     host.record.agent.ephemeral && host.record.lost_at_s.is_some()
 }
 
+/// What a shard needs of a host that it moves to. There it shares none of the files that it has inherited.
 pub(super) fn demand_of(cluster: &Cluster, Part { load, .. }: &Part) -> Demand {
     Demand {
         cores: Demand::cores_of_part(load.busy_cores.unwrap_or(1.0), cluster.parts.len()),
-        memory_bytes: load.memory_bytes,
+        memory_bytes: load.memory_bytes + load.frozen_bytes,
         processes: load.processes,
         branch_bytes: 0,
         ..cluster.expected.share(cluster.parts.len())
@@ -207,8 +212,14 @@ impl Farm {
         leaving.sort_by_cached_key(|(_, part)| record_of(part).drain.time_left().unwrap_or(Duration::MAX));
         for (nth, part) in leaving {
             let (demand, is_callers) = (demand_of(cluster, part), cluster.batch().is_none());
-            let part = MovingPart { demand, excluded: excluded.clone(), is_callers };
-            if let Some(name) = plan.place_part(part, &cluster.moves.shunned) {
+            let has_waited = cluster.moves.roomless_since.is_some_and(|since| since.elapsed() >= ROOM_PATIENCE);
+            // It may have deleted the files that it inherited, and a host refuses it safely if it has not.
+            let least = Demand { memory_bytes: part.load.memory_bytes, ..demand };
+            let hope = Some(least).filter(|_| has_waited || record_of(part).drain.is_pressing());
+            let place = |demand| {
+                plan.place_part(MovingPart { demand, excluded: excluded.clone(), is_callers }, &cluster.moves.shunned)
+            };
+            if let Some(name) = [demand].into_iter().chain(hope).find_map(place) {
                 excluded.push(name.clone());
                 chosen[nth] = name;
             }

@@ -14,41 +14,57 @@ use crate::{FILES, Objects, source::status_in};
 use lockstep_api::{ClusterId, ErrorKind, Result, Submission};
 use lockstep_episode::Episode;
 use lockstep_state::{Records, under};
-use std::collections::{BTreeMap, BTreeSet};
+use lockstep_store::Place;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+};
 
 struct Inventory<'a> {
     records: &'a Records,
     objects: &'a Objects,
     digests: &'a BTreeMap<String, String>,
-    lacking: BTreeSet<String>,
+    lacking: Lacking,
 }
 
-/// A line for each thing that is missing or damaged. `digests` has that of each object, by its name.
-pub async fn lacking(records: &Records, objects: &Objects, digests: &BTreeMap<String, String>) -> Result<Vec<String>> {
-    let mut inventory = Inventory { records, objects, digests, lacking: BTreeSet::new() };
+/// What is missing or damaged.
+#[derive(Default)]
+pub struct Lacking {
+    /// One for each thing.
+    pub lines: BTreeSet<String>,
+    /// Where a store keeps those things.
+    pub places: BTreeSet<Place>,
+}
+
+/// `digests` has that of each object, by its name.
+pub async fn lacking(records: &Records, objects: &Objects, digests: &BTreeMap<String, String>) -> Result<Lacking> {
+    let mut inventory = Inventory { records, objects, digests, lacking: Lacking::default() };
     for (id, record) in records.all::<BatchRecord>(BATCH_FOLDER)?.into_iter().filter(|(_, record)| !record.removed) {
         inventory.check_batch(&id, &Batch::new(record)).await?;
     }
     inventory.check_callers_clusters().await?;
-    Ok(Vec::from_iter(inventory.lacking))
+    Ok(inventory.lacking)
 }
 
 impl Inventory<'_> {
     async fn check_batch(&mut self, id: &str, batch: &Batch) -> Result<()> {
         let (owner, folder, objects) = (&format!("batch {id}"), batch.folder(id), self.objects);
-        if let Some(mut submission) = self.intact(owner, objects.value::<Submission>(&batch.record.submission).await)? {
+        let (file, place) = (Place::File(batch.record.submission.clone()), &Place::Batch(folder.clone()));
+        if let Some(mut submission) =
+            self.intact(owner, &file, objects.value::<Submission>(&batch.record.submission).await)?
+        {
             self.check_files(owner, uploads_of(&mut submission.episodes));
         }
         let [loose, chunks] = verdict_folders(id).map(|folder| self.records.part(&under(&folder)));
         let clusters = |verdicts: Vec<VerdictRecord>| verdicts.into_iter().map(|verdict| verdict.cluster);
         self.check_results(owner, clusters(loose.values()?), batch.record.keep_warps).await?;
         for digest in chunks.values::<String>()? {
-            let verdicts = self.intact(owner, read_chunk(objects, &folder, &digest).await)?;
+            let verdicts = self.intact(owner, place, read_chunk(objects, &folder, &digest).await)?;
             self.check_results(owner, clusters(verdicts.unwrap_or_default()), batch.record.keep_warps).await?;
         }
         if batch.record.search.is_some()
             && let Some((_, search)) =
-                self.intact(owner, batch.record.latest_snapshot(&folder, objects).await)?.flatten()
+                self.intact(owner, place, batch.record.latest_snapshot(&folder, objects).await)?.flatten()
             && batch.record.ended_at_s.is_some()
         {
             let mut status = status_in(&search)?;
@@ -61,7 +77,9 @@ impl Inventory<'_> {
     async fn check_callers_clusters(&mut self) -> Result<()> {
         for (id, ClusterRecord { origin, .. }) in self.records.all(CLUSTER_FOLDER)? {
             let (Origin::Caller { episode, .. }, owner) = (origin, &format!("cluster {id}")) else { continue };
-            if let Some(episode) = self.intact(owner, self.objects.value::<Episode>(&episode).await)? {
+            if let Some(episode) =
+                self.intact(owner, &Place::File(episode.clone()), self.objects.value::<Episode>(&episode).await)?
+            {
                 self.check_files(owner, uploads_of(&mut [episode]));
             }
         }
@@ -75,10 +93,15 @@ impl Inventory<'_> {
         self.check_results("ended clusters", ended.into_iter(), true).await
     }
 
-    fn intact<T>(&mut self, owner: &str, read: Result<T>) -> Result<Option<T>> {
+    fn add(&mut self, owner: &str, place: Place, what: impl Display) {
+        self.lacking.lines.insert(format!("{owner}: {what}"));
+        self.lacking.places.insert(place);
+    }
+
+    fn intact<T>(&mut self, owner: &str, place: &Place, read: Result<T>) -> Result<Option<T>> {
         match read {
             Err(error) if error.kind == ErrorKind::Damaged => {
-                self.lacking.insert(format!("{owner}: {error}"));
+                self.add(owner, place.clone(), error);
                 Ok(None)
             }
             read => read.map(Some),
@@ -87,7 +110,9 @@ impl Inventory<'_> {
 
     fn check_files(&mut self, owner: &str, files: impl IntoIterator<Item = String>) {
         let lacking = files.into_iter().filter(|digest| self.digests.get(&format!("{FILES}/{digest}")) != Some(digest));
-        self.lacking.extend(lacking.map(|digest| format!("{owner}: {}", missing_upload(&digest))));
+        for digest in Vec::from_iter(lacking) {
+            self.add(owner, Place::File(digest.clone()), missing_upload(&digest));
+        }
     }
 
     async fn check_results(
@@ -102,8 +127,13 @@ impl Inventory<'_> {
         lacking.extend(self.objects.lacking_named(clusters.clone()).await?);
         clusters.retain(|cluster| keeps_warps && !lacking.contains(cluster));
         lacking.extend(self.objects.lacking_warps(clusters).await?);
-        let describe = |cluster| format!("{owner}: the results of cluster {cluster} are missing or damaged");
-        self.lacking.extend(lacking.into_iter().map(describe));
+        for cluster in lacking {
+            self.add(
+                owner,
+                Place::Results(cluster),
+                format!("the results of cluster {cluster} are missing or damaged"),
+            );
+        }
         Ok(())
     }
 }

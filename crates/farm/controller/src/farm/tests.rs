@@ -7,6 +7,7 @@ mod interruptions;
 mod late_writes;
 mod records;
 mod restores;
+mod search_time;
 mod starting;
 mod storage;
 

@@ -1,5 +1,6 @@
 //! Where a batch's episodes come from. A source does no I/O.
 
+mod clock;
 mod fixed;
 mod search;
 
@@ -182,6 +183,9 @@ pub trait Source: Send {
     fn watch(&mut self, _: &[Running]) -> Vec<(ClusterId, String)> {
         Vec::new()
     }
+
+    /// Takes in whether any of its clusters is at work, and whether any job that it has given waits for the farm.
+    fn note_service(&mut self, _is_served: bool, _has_waiting: bool) {}
 
     /// A short note for the batch's record, which is saved along with its verdicts.
     fn progress(&self) -> Option<String> {

@@ -1,6 +1,6 @@
 //! A search, which chooses its next jobs by how its last ones ended.
 
-use super::{Job, Keep, Saved, Slot, Snapshot, Source};
+use super::{Job, Keep, Saved, Slot, Snapshot, Source, clock::Clock};
 use lockstep_api::{
     BatchState, ClusterId, ErrorKind, Goal, Record, Result, RetrySettings, SearchSettings, SearchStatus, link::Keeping,
 };
@@ -8,10 +8,7 @@ use lockstep_episode::{Episode, SharedPoint, derive_seed};
 use lockstep_search::{Running, Search};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::value::RawValue;
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 const SNAPSHOT_VERSION: u32 = 1;
 
@@ -27,6 +24,9 @@ struct Stored<S> {
     #[serde(default)]
     past: Vec<(u64, Duration)>,
     elapsed: Duration,
+    /// How much of that it has waited for the farm.
+    #[serde(default)]
+    waited: Duration,
     #[serde(default)]
     has_ended: bool,
     /// Earlier versions did not say.
@@ -95,9 +95,9 @@ pub struct Searching {
     was_cancelled: bool,
     /// For how long it is to look.
     time: Duration,
-    /// The time that it had under earlier leaders. That in which nobody led does not count.
-    earlier: Duration,
-    since: Instant,
+    clock: Clock,
+    /// It gave no job when it was last asked, and has heard nothing since.
+    has_no_job: bool,
 }
 
 impl Searching {
@@ -130,13 +130,13 @@ impl Searching {
             ended: None,
             was_cancelled: false,
             time,
-            earlier: Duration::ZERO,
-            since: Instant::now(),
+            clock: Clock::new(Duration::ZERO, Duration::ZERO),
+            has_no_job: false,
         }
     }
 
     fn elapsed(&self) -> Duration {
-        self.earlier + self.since.elapsed()
+        self.clock.elapsed()
     }
 
     /// Whether a status that it ended with shows that it had more to look for, and time to do so.
@@ -152,7 +152,9 @@ impl Searching {
 
 impl Source for Searching {
     fn next(&mut self) -> Option<Job> {
-        let (job, next) = self.search.next(self.elapsed())?;
+        let next = self.search.next(self.elapsed());
+        self.has_no_job = next.is_none();
+        let (job, next) = next?;
         let (mut stops_ns, boot) = (next.stops_ns().filter(|_| !self.fresh), next.boot(job));
         let (last, borrows) = (self.shared.last(), self.search.borrows_boot(&next));
         let lockstep_search::Job { mut episode, follow } = next;
@@ -196,6 +198,9 @@ impl Source for Searching {
     }
 
     fn hear(&mut self, slot: Slot, cluster: ClusterId, record: &Record) -> Keep {
+        // A short run may begin and end between two looks.
+        self.clock.note(false);
+        self.has_no_job = false;
         let elapsed = self.elapsed();
         let keeps = self.search.hear(elapsed, slot.job, slot.branch, cluster, record);
         if let Some(ended) = self.ended.as_mut().filter(|_| keeps) {
@@ -237,6 +242,10 @@ impl Source for Searching {
         self.search.watch(self.elapsed(), running)
     }
 
+    fn note_service(&mut self, is_served: bool, has_waiting: bool) {
+        self.clock.note(!is_served && (has_waiting || !self.has_no_job));
+    }
+
     fn needs_snapshots(&self) -> bool {
         true
     }
@@ -255,7 +264,8 @@ impl Source for Searching {
             generation: self.generation,
             line: self.line,
             past: self.past.clone(),
-            elapsed: self.elapsed(),
+            elapsed: self.clock.age(),
+            waited: self.clock.waited(),
             has_ended: end.is_some() || self.ended.is_some(),
             was_cancelled: Some(self.was_cancelled),
             search: Some(&self.search),
@@ -273,8 +283,9 @@ impl Source for Searching {
 
     fn restore(&mut self, saved: Saved) -> Result<Vec<ClusterId>> {
         let Some(snapshot) = saved.snapshot else { return Ok(Vec::new()) };
-        let Stored { status, generation, line, past, elapsed, has_ended, was_cancelled, search, .. } = read(&snapshot)?;
-        (self.generation, self.earlier) = (generation + 1, elapsed);
+        let Stored { status, generation, line, past, elapsed, waited, has_ended, was_cancelled, search, .. } =
+            read(&snapshot)?;
+        (self.generation, self.clock) = (generation + 1, Clock::new(elapsed, waited));
         self.past = past.into_iter().chain([(line, elapsed)]).collect();
         self.ended = (has_ended || search.is_none()).then_some(status);
         self.was_cancelled = was_cancelled.unwrap_or(self.ended.as_ref().is_some_and(|it| self.stopped_short(it)));

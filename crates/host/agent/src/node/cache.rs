@@ -1,8 +1,10 @@
 //! Uploaded files and images, fetched once and kept while there is room.
 
 use super::{Node, Swarm};
+use crate::room::spare_in;
 use futures_util::{StreamExt, stream};
 use lockstep_api::{ErrorKind, Object, Result};
+use lockstep_archive::Sparing;
 use lockstep_client::Client;
 use lockstep_episode::Source;
 use lockstep_packing::upload::{self, Shelf};
@@ -70,7 +72,7 @@ impl Entry {
         let unpacked = spawn_blocking(move || {
             fs::create_dir_all(&folder)?;
             // A download's digest is checked at the very end, and one that was altered may not even parse.
-            let unpacked = match upload::unpack(&mut archive, &folder) {
+            let unpacked = match upload::unpack(Sparing::new(&mut archive, &spare_in(&folder)), &folder) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
                 unpacked => io::copy(&mut archive, &mut io::sink()).and(unpacked),
             };

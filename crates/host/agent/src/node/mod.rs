@@ -29,6 +29,7 @@ mod swarm;
 mod time_sharing;
 mod trunks;
 mod uploads;
+mod ways;
 
 pub use data::await_saves;
 

@@ -4,6 +4,7 @@ use super::{
     Node,
     parts::{ended, peer},
     stay::Stay,
+    ways::{self, Deadline, Way},
 };
 use crate::{
     Command, RestoreAs,
@@ -31,7 +32,7 @@ use std::{
 use tempfile::TempDir;
 use tokio::{
     net::TcpStream,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::bytes::Bytes;
 
@@ -88,7 +89,10 @@ impl Node {
             Step::CutStreams => self.cut_streams(id).await?,
             Step::Fence { lease, attempt } => return self.fence(id, lease, attempt).await,
             Step::Pack => self.pack(id).await?,
-            Step::Arrive { attempt, failures } => self.arrive(id, attempt, STALL * (failures + 1)).await?,
+            Step::Arrive { attempt, failures, left_ms } => {
+                let by = left_ms.and_then(|ms| Instant::now().checked_add(Duration::from_millis(ms)));
+                self.arrive(id, attempt, STALL * (failures + 1), Deadline { by, may_give_up: failures == 0 }).await?
+            }
         }
         Ok(Answer::Done)
     }
@@ -212,29 +216,45 @@ impl Node {
     }
 
     /// The next agent deletes the folder, if this one is killed.
-    async fn fetch_departure(&self, id: ClusterId, to: Placement, part: u16, patience: Duration) -> Result<TempDir> {
-        let folder = TempDir::new_in(self.data.work.join(super::data::TREES))?;
-        let through_leader = async || {
+    async fn fetch_departure(
+        &self,
+        id: ClusterId,
+        to: Placement,
+        part: u16,
+        patience: Duration,
+        deadline: Deadline,
+    ) -> Result<TempDir> {
+        let new_folder = || TempDir::new_in(self.data.work.join(super::data::TREES));
+        let (folder, other) = (new_folder()?, new_folder()?);
+        let through_leader = async |folder: &Path| {
             let archives = unless_stalled(patience, self.client.departure(id, to, part)).await??;
             let archives = stream::try_unfold(archives, move |mut rest| async move {
                 Ok(unless_stalled(patience, rest.try_next()).await??.map(|chunk| (chunk, rest)))
             });
-            upload::unpack_output(sparing(folder.path(), archives.fuse().boxed())?, folder.path().to_owned()).await
+            upload::unpack_output(sparing(folder, archives.fuse().boxed())?, folder.to_owned()).await
         };
-        through_leader().await?;
+        through_leader(folder.path()).await?;
         let (spool, bytes) = link::decode(&tokio::fs::read(folder.path().join(OFFER_FILE)).await?)?;
-        let snapshot = folder.path().join(SNAPSHOT_FILE);
-        if !self.swarm.take_whole(spool, bytes, File::create(&snapshot)?).await? {
-            fs::remove_file(snapshot)?;
-            through_leader().await?;
+        let [snapshot, relayed] = [&folder, &other].map(|folder| folder.path().join(SNAPSHOT_FILE));
+        let direct = self.swarm.take_whole(spool, bytes, File::create(&snapshot)?);
+        let arrived =
+            |way| fs::metadata(if way == Way::Direct { &snapshot } else { &relayed }).map_or(0, |it| it.len());
+        if ways::fetch(bytes, deadline, direct, through_leader(other.path()), arrived).await? == Way::Relayed {
+            fs::rename(relayed, snapshot)?;
         }
         Ok(folder)
     }
 
-    async fn arrive(self: &Arc<Self>, id: ClusterId, attempt: Move, patience: Duration) -> Result<()> {
+    async fn arrive(
+        self: &Arc<Self>,
+        id: ClusterId,
+        attempt: Move,
+        patience: Duration,
+        deadline: Deadline,
+    ) -> Result<()> {
         let (stay, mut spec) = self.take_spec(id)?;
         self.note_move(&stay, Event::Arrived(attempt.id));
-        let folder = self.fetch_departure(id, attempt.id.to, spec.part, patience).await?;
+        let folder = self.fetch_departure(id, attempt.id.to, spec.part, patience, deadline).await?;
         let remainder: Remainder = link::decode(&tokio::fs::read(folder.path().join(REMAINDER_FILE)).await?)?;
         let role = Role::New { remainder, replay: spec.replay.take() };
         let runs_to_its_end = !spec.steered && spec.until_ns.is_none();

@@ -274,7 +274,7 @@ impl Node {
             let images = entry.as_ref().map_or_else(|| self.cache.local_images(), |entry| entry.images());
             let mut resolved = member.clone();
             let unpacked = tokio::task::spawn_blocking(move || {
-                lockstep_oci::prepare(&mut resolved, &images)?;
+                lockstep_oci::prepare_within(&mut resolved, &images, &crate::room::spare_in(&images))?;
                 entry.inspect(|entry| entry.count_images());
                 Ok::<_, io::Error>(resolved)
             });

@@ -4,7 +4,7 @@
 use crate::peer::Network;
 use futures_util::{FutureExt, TryStreamExt, future::try_join_all};
 use lockstep_api::{
-    Result, Space,
+    Result,
     link::Agent,
     swarm::{self, OFFER_LIFE, Progress, Spool, Transfer},
 };
@@ -99,7 +99,7 @@ impl Swarm {
         }
         let Some(bytes) = self.client.shared_size(digest).await? else { return Ok(None) };
         // The spool is a second copy.
-        if Space::of(folder).is_some_and(|space| space.free_bytes / 2 < bytes) {
+        if crate::room::spare_bytes(folder)? / 2 < bytes {
             return Ok(None);
         }
         let arriving = self.expect(digest, tempfile::tempfile_in(folder)?, bytes, false);

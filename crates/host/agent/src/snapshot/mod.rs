@@ -22,7 +22,7 @@ mod trees;
 
 pub(crate) use trees::{Tree, Trees};
 
-use crate::{Error, guest::GuestFiles, replay::VERSION};
+use crate::{Error, guest::GuestFiles, memory, replay::VERSION};
 use frames::{FrameWriter, Frames, read_at};
 use lockstep_device::layout::MAX_PROCESSES;
 use lockstep_episode::Episode;
@@ -131,6 +131,20 @@ pub struct Snapshot {
     contents: Contents,
 }
 
+/// With the memory to decode it.
+struct Undecoded {
+    bytes: Vec<u8>,
+    _room: memory::Grant<'static>,
+}
+
+impl std::ops::Deref for Undecoded {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 impl Snapshot {
     /// With a key, it must have been saved under that one.
     pub fn open(file: File, key: Option<&Key>) -> Result<Self, Error> {
@@ -144,7 +158,7 @@ impl Snapshot {
         let (len, digests) = trailer.split_first_chunk().expect("a trailer is longer");
         let (len, (digest, seal)) = (u64::from_le_bytes(*len), digests.split_at(blake3::OUT_LEN));
         let start = end.checked_sub(len).ok_or_else(damaged)?;
-        crate::memory::check_room(len.saturating_mul(DECODED_BYTES))?;
+        let _room = memory::grant(len.saturating_mul(DECODED_BYTES))?;
         let table =
             read_at(&file, start, len as usize)?.filter(|it| blake3::hash(it) == *digest).ok_or_else(damaged)?;
         if key.is_some_and(|key| blake3::keyed_hash(&key.0, &table) != *seal) {
@@ -176,15 +190,15 @@ impl Snapshot {
     }
 
     /// What only the build that wrote it can decode.
-    fn read_own(&self, frames: &Frames) -> Result<Vec<u8>, Error> {
+    fn read_own(&self, frames: &Frames) -> Result<Undecoded, Error> {
         let (build, own) = (&self.contents.build, &*BUILD);
         if build != own {
             return Err(unfit(format_args!(
                 "it was saved by Lockstep {build}, and only that build runs it; this is {own}"
             )));
         }
-        crate::memory::check_room(frames.bytes().saturating_mul(DECODED_BYTES))?;
-        frames.read(&self.file)
+        let _room = memory::grant(frames.bytes().saturating_mul(DECODED_BYTES))?;
+        Ok(Undecoded { bytes: frames.read(&self.file)?, _room })
     }
 
     pub(crate) fn state<T: DeserializeOwned>(&self) -> Result<T, Error> {
@@ -192,7 +206,18 @@ impl Snapshot {
     }
 
     /// New files for each guest that is wanted, filled on the caller's pool of threads.
-    pub(crate) fn unpack(&self, wanted: &[bool], trees: &Trees) -> Result<Vec<Option<GuestFiles>>, Error> {
+    #[cfg(test)]
+    fn unpack(&self, wanted: &[bool], trees: &Trees) -> Result<Vec<Option<GuestFiles>>, Error> {
+        self.restore_guests(wanted, trees, Ok)
+    }
+
+    /// Has `restore` make guests from such files, within the memory that was granted for both.
+    pub(crate) fn restore_guests<T>(
+        &self,
+        wanted: &[bool],
+        trees: &Trees,
+        restore: impl FnOnce(Vec<Option<GuestFiles>>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let Guests { process_counts, pages } =
             postcard::from_bytes(&self.read_own(&self.contents.guests)?).map_err(|_| damaged())?;
         let are_possible = process_counts.iter().all(|count| (1..=MAX_PROCESSES).contains(&(*count as usize)));
@@ -200,9 +225,8 @@ impl Snapshot {
             return Err(damaged());
         }
         // A guest copies its private pages out of its memory file.
-        crate::memory::check_room(
-            pages.file_bytes().zip([2, 1].iter().cycle()).map(|(bytes, times)| bytes * times).sum(),
-        )?;
+        let _room =
+            memory::grant(pages.file_bytes().zip([2, 1].iter().cycle()).map(|(bytes, times)| bytes * times).sum())?;
         let new_files = |process_count| {
             io::Result::Ok(GuestFiles { memory: MemoryFile::new()?, store: MemoryFile::new()?, process_count })
         };
@@ -210,6 +234,7 @@ impl Snapshot {
             process_counts.into_iter().zip(wanted).map(|(count, wanted)| wanted.then(|| new_files(count)).transpose());
         let all = all.collect::<io::Result<Vec<_>>>()?;
         let files = all.iter().map(Option::as_ref).flat_map(|it| [it.map(|it| &it.memory), it.map(|it| &it.store)]);
-        pages.unpack(&self.file, trees, &Vec::from_iter(files)).map(|()| all)
+        pages.unpack(&self.file, trees, &Vec::from_iter(files))?;
+        restore(all)
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     farm::{
         clusters::inspector::Inspector,
         leader::Leader,
-        state::{Batch, BatchRecord, Farm, Queue, digest_of, kept_folder, kept_key, note_kept, unknown_batch},
+        state::{Batch, BatchRecord, Farm, Host, Queue, digest_of, kept_folder, kept_key, note_kept, unknown_batch},
     },
     source::{Descent, Rank, Saved, Snapshot, status_in},
     store::Write,
@@ -81,6 +81,14 @@ impl Farm {
             is_trunk,
             has_begun: !run.is_preparing(),
         }));
+        let is_heard = |run: &Running| {
+            self.clusters[&run.cluster].parts.iter().all(|part| self.hosts.get(&part.host).is_some_and(Host::is_heard))
+        };
+        let (is_served, has_runs) = (running.iter().any(is_heard), self.runs_of(id).any(|(.., is_trunk)| !is_trunk));
+        if let Some(queue) = self.queue_mut(id) {
+            let has_waiting = has_runs || !running.is_empty() || queue.waiting().next().is_some();
+            queue.source.note_service(is_served, has_waiting);
+        }
         for (cluster, why) in self.queue_mut(id).map(|queue| queue.source.watch(&running)).unwrap_or_default() {
             self.cut_off(cluster, &why);
         }

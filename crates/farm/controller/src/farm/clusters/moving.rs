@@ -146,7 +146,8 @@ impl Mover {
 
     async fn transfer(&self, part: usize, agent: &Agent, failures: u32) -> Result<()> {
         self.call(&self.old_hosts[part], Step::Pack).await?;
-        self.ask_target(agent, Step::Arrive { attempt: self.attempt.clone(), failures }.into()).await
+        let left_ms = self.time_left().as_millis().try_into().ok();
+        self.ask_target(agent, Step::Arrive { attempt: self.attempt.clone(), failures, left_ms }.into()).await
     }
 
     async fn ask_target(&self, agent: &Agent, request: Request) -> Result<()> {

@@ -35,6 +35,8 @@ pub struct Moves {
     pub failures: u32,
     /// Its last setback is unlikely to pass soon.
     pub is_stuck: bool,
+    /// When its drain first found no host with room for it.
+    pub roomless_since: Option<Instant>,
     /// How many tries were only to end its batch sooner.
     pub reliefs: u32,
     /// Its hosts' drains have counted it as failed.

@@ -22,6 +22,8 @@ pub enum Harm {
     Repeat,
     /// A bit of what it reads is flipped on the way.
     Flip,
+    /// Each listing of all objects ends after its first, and says that it is whole.
+    EndEarly,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +73,7 @@ impl Faulty {
             _ if !strikes => tokio::time::sleep(Duration::from_millis(ms)).await,
             Harm::Fail => return Err(object_store::Error::Generic { store: "test", source: "it was lost".into() }),
             Harm::Repeat => answer = None,
-            Harm::Flip => {}
+            Harm::Flip | Harm::EndEarly => {}
             Harm::Kill | Harm::Pause => {
                 self.stopped.cancel();
                 self.woken.cancelled().await;
@@ -120,9 +122,10 @@ impl ObjectStore for Faulty {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let ends_early = self.fault.harm == Harm::EndEarly && prefix == Some(&"v1".into());
         let (own, prefix) = (self.clone(), prefix.cloned());
         let all = async move { own.request(|| own.store.list(prefix.as_ref()).collect::<Vec<_>>().map(Ok)).await };
-        all.into_stream().map_ok(stream::iter).try_flatten().boxed()
+        all.into_stream().map_ok(stream::iter).try_flatten().take(if ends_early { 1 } else { usize::MAX }).boxed()
     }
 
     async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {

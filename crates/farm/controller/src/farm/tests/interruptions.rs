@@ -194,6 +194,14 @@ async fn a_backup_is_whole_or_is_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backup_has_what_its_stores_listing_leaves_out() {
+    let ((store, expected), backup) = (farm().await, Bucket::default());
+    let view = Faulty::new(store.0.clone(), Fault { harm: Harm::EndEarly, is_applied: true, request: 0 });
+    assert_eq!(back_up(&Objects::new(view, None), &backup.objects()).await.unwrap().unreadable, [""; 0]);
+    assert_eq!(backup.under("").await, expected.under("").await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deletion_is_finished_by_the_next_leader_and_takes_nothing_that_is_restored() {
     let (whole, backup) = farm().await;
     let undisturbed = whole.copy();

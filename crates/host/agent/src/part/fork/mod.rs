@@ -15,7 +15,11 @@ use super::{
     handle::{ForkRequest, ForkTarget},
     turns::Slot,
 };
-use crate::{CopySpec, Error, Host, Part, hooks, snapshot::Key};
+use crate::{
+    CopySpec, Error, Host, Part, hooks,
+    memory::{self, Grant},
+    snapshot::Key,
+};
 use std::{fs::File, io, path::PathBuf, sync::atomic::AtomicBool};
 
 /// A copy shares its processes' pages at first. This share of them is set aside for its page tables and first writes.
@@ -58,8 +62,11 @@ impl Fork<'_> {
         let checked = self.stand_still()?.map_err(Error::from).and_then(|()| self.check_fork(&specs));
         let copies = match (checked, hooks::snapshot_file()?) {
             (Err(error), _) => Err(error),
-            (Ok(()), Some(file)) => self.copy_through(file, &specs)?,
-            (Ok(()), None) => self.copy(&specs)?,
+            (Ok(room), Some(file)) => {
+                drop(room);
+                self.copy_through(file, &specs)?
+            }
+            (Ok(_room), None) => self.copy(&specs)?,
         };
         let start = |mut copies: Vec<NewCopy>| {
             // A base run is dropped with no record, so its next branch is counted for its run so far.
@@ -81,12 +88,14 @@ impl Fork<'_> {
         let spec = CopySpec { cluster: String::new(), branch: None, continuation: None, folder };
         let new_copy = |still: io::Result<()>, this: &Self| {
             still?;
-            this.check_fork(std::slice::from_ref(&spec))?;
+            let room = this.check_fork(std::slice::from_ref(&spec))?;
             let (past, base) = (this.books.past(false)?.into_inquiry(), this.books.recorder.base());
-            Ok(NewCopy::new(this.host, past, base, &spec, super::Peering::none())?)
+            Ok((NewCopy::new(this.host, past, base, &spec, super::Peering::none())?, room))
         };
         match new_copy(self.stand_still()?, self) {
-            Ok(mut copy) => Ok(self.copy_guests(std::slice::from_mut(&mut copy))?.map(|()| copy).map_err(Error::from)),
+            Ok((mut copy, _room)) => {
+                Ok(self.copy_guests(std::slice::from_mut(&mut copy))?.map(|()| copy).map_err(Error::from))
+            }
             Err(error) => Ok(Err(error)),
         }
     }
@@ -139,7 +148,7 @@ impl Fork<'_> {
         Ok(frozen)
     }
 
-    fn check_fork(&self, specs: &[CopySpec]) -> Result<(), Error> {
+    fn check_fork(&self, specs: &[CopySpec]) -> Result<Grant<'static>, Error> {
         for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
             self.books.world.check_fault(&fault.action).map_err(Error::Refused)?;
         }
@@ -153,6 +162,6 @@ impl Fork<'_> {
             shared_bytes += private_bytes - private_bytes / PRIVATE_SHARE;
         }
         // Copies take turns while memory is short, so all can end if any one has the room to rewrite all that it shares.
-        crate::memory::check_room(copy_bytes.saturating_mul(specs.len() as u64).saturating_add(shared_bytes))
+        memory::grant(copy_bytes.saturating_mul(specs.len() as u64).saturating_add(shared_bytes))
     }
 }

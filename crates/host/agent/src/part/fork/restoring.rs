@@ -2,14 +2,15 @@
 
 use super::{Fork, NewCopy, saving::add_trees};
 use crate::{
-    CopySpec, Error, Host, Part, PartSpec, cores, files,
+    CopySpec, Error, Host, Part, PartSpec, cores,
+    files::{self, FileTree},
     guest::Guest,
     part::{Flow, PartRunner, Peering, books::Saved, turns::Slot},
     snapshot::{Snapshot, Trees, unfit},
 };
 use lockstep_stamps::Seal;
 use rayon::prelude::*;
-use std::{fs::File, os::fd::AsFd, time::Duration};
+use std::{fs::File, os::fd::AsFd, sync::Arc, time::Duration};
 
 /// What a restored shard is to the one that was saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,18 +81,19 @@ impl NewCopy {
         }
         let group = host.0.sandbox.sandbox_group_for(world.members.len())?;
         let pages = (books.log.page_file().as_fd(), &*turns.page);
-        let guests = snapshot.unpack(&wanted, &trees)?.into_par_iter().zip(file_trees).enumerate().with_max_len(1);
         let home = turns.seating.home;
-        let slots =
-            guests.filter_map(|(slot, (saved, files))| Some((slot, saved?, files))).map(|(slot, saved, files)| {
-                let base = world.machine(slot).image.as_ref().map(files::local).transpose()?;
-                let root = files.as_ref().map(|tree| tree.root());
-                let guest = Guest::restore(saved, &group, pages, [base, root.as_deref()], home, slot)?;
-                let guest = guest
-                    .map_err(|why| unfit(format_args!("{} could not be rebuilt: {why}", world.machine(slot).name)))?;
-                Ok(Slot { guest, memory: Default::default(), files, image: base.and_then(Seal::of) })
-            });
-        turns.slots = slots.collect::<Result<_, Error>>()?;
+        let restore = |(slot, saved, files): (usize, _, Option<Arc<FileTree>>)| {
+            let base = world.machine(slot).image.as_ref().map(files::local).transpose()?;
+            let root = files.as_ref().map(|tree| tree.root());
+            let guest = Guest::restore(saved, &group, pages, [base, root.as_deref()], home, slot)?;
+            let guest =
+                guest.map_err(|why| unfit(format_args!("{} could not be rebuilt: {why}", world.machine(slot).name)))?;
+            Ok(Slot { guest, memory: Default::default(), files, image: base.and_then(Seal::of) })
+        };
+        turns.slots = snapshot.restore_guests(&wanted, &trees, |all| {
+            let guests = all.into_par_iter().zip(file_trees).enumerate().with_max_len(1);
+            guests.filter_map(|(slot, (saved, files))| Some((slot, saved?, files))).map(restore).collect()
+        })?;
         Ok(())
     }
 }

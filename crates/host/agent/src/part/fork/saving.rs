@@ -33,6 +33,7 @@ pub(super) struct Unsaved {
     past: Past,
     base: BaseView,
     guests: Vec<(ThrowawayFork, Option<Arc<FileTree>>)>,
+    room: memory::Grant<'static>,
 }
 
 impl Fork<'_> {
@@ -40,16 +41,17 @@ impl Fork<'_> {
     pub(super) fn fork_to_save(&self, is_trunk: bool) -> Flow<Result<Unsaved, Error>> {
         // Each guest copies its private pages and its frozen files.
         let private_bytes: u64 = self.turns.slots.iter().map(|slot| slot.memory.bytes).sum();
-        if let Err(error) = memory::check_room(private_bytes + self.turns.frozen_bytes(&self.books.world)) {
-            return Ok(Err(error));
-        }
+        let room = match memory::grant(private_bytes + self.turns.frozen_bytes(&self.books.world)) {
+            Ok(room) => room,
+            Err(error) => return Ok(Err(error)),
+        };
         let (home, page, cancelled) = (self.turns.seating.home, &*self.turns.page, self.cancelled);
         let guests = self.for_each_member(&[home], |_, slot| {
             Ok(slot.guest.fork_to_save(home, page, cancelled)?.map(|fork| (fork, slot.files.clone())))
         })?;
         let (host, base) = (self.host.clone(), self.books.recorder.base());
         Ok(guests
-            .and_then(|guests| Ok(Unsaved { host, past: self.books.past(is_trunk)?, base, guests }))
+            .and_then(|guests| Ok(Unsaved { host, past: self.books.past(is_trunk)?, base, guests, room }))
             .map_err(Error::from))
     }
 }
@@ -63,7 +65,7 @@ impl Unsaved {
     }
 
     pub fn write(self, to: &File, key: Option<&Key>) -> Result<(), Error> {
-        let Self { host, past, base, guests } = self;
+        let Self { host, past, base, guests, room } = self;
         let ((forks, file_trees), mut trees): ((Vec<_>, Vec<_>), _) = (guests.into_iter().unzip(), Trees::default());
         // A continuation may give other files to a member that has yet to boot.
         for slot in (0..forks.len()).filter(|slot| past.world.members[*slot].has_booted) {
@@ -72,6 +74,7 @@ impl Unsaved {
         cores::pool(&host.0.cores)?.install(|| {
             let guests: io::Result<Vec<_>> =
                 forks.into_par_iter().with_max_len(1).map(|fork| fork.save(&host.0.cores)).collect();
+            drop(room);
             let (summary, output) = (past.summary(), past.finished_output()?);
             let saved = Saved::new(past, &base, &host.0.digests.view()?)?;
             trees.add_host(base.root(), saved.used_host_paths());

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: A drain can try to move a fork to a host that has too little memory for the fork's files.
+# A drain must not first try to move a fork to a host that has too little memory for the fork's files.
 # It needs root, to mount a file over one agent's /proc/meminfo. CONTROL=1 drains a cluster that was never forked.
 unshare --mount true || exit 2
 PYTHONPATH=$LOCKSTEP_TREE/reproducers exec python3 -B - <<'PY'
