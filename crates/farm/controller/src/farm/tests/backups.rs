@@ -522,7 +522,8 @@ async fn a_backup_misses_the_output_that_a_failed_cluster_handed_in() {
         id
     };
     let (id, records) = (stores.lead(fail).await, stores.backup().await);
-    let lacking = async || crate::farm::lacking(&records, &stores.controller.config.objects, &[].into()).await.unwrap();
+    let objects = &stores.controller.config.objects;
+    let lacking = async || Vec::from_iter(crate::farm::lacking(&records, objects, &[].into()).await.unwrap().lines);
     assert_eq!(lacking().await, [""; 0]);
     fs::remove_file(stores.path(&format!("v1/results/{id}/output-0.sealed"))).unwrap();
     assert!(lacking().await.concat().contains(&id.to_string()));
