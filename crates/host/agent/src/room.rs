@@ -30,7 +30,7 @@ pub fn spare_bytes(folder: &Path) -> io::Result<u64> {
 pub fn check_spare(beside: &File, bytes: u64) -> io::Result<()> {
     let (what, free_bytes, reserve_bytes) = room(beside)?;
     if bytes > free_bytes.saturating_sub(reserve_bytes) {
-        let why = format!("the {what} has no room for it, beside {} MiB for running clusters", reserve_bytes >> 20);
+        let why = format!("the {what} has no space for it, beside {} MiB for running clusters", reserve_bytes >> 20);
         return Err(io::Error::new(io::ErrorKind::StorageFull, why));
     }
     Ok(())
