@@ -803,6 +803,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
 | [killed-build-takes-an-images-name](killed-build-takes-an-images-name.md) | A kill during a build took the name off the user's image | kubernetes | loss | fixed |
+| [tracked-tests-vanish-when-git-refuses-the-checkout](tracked-tests-vanish-when-git-refuses-the-checkout.md) | Tracked tests vanished when git refused the checkout | kubernetes | false pass | fixed |
 | [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | kubernetes | false pass | fixed |
 | [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | kubernetes | false pass | fixed |
 | [compiled-tests-lacked-their-surroundings](compiled-tests-lacked-their-surroundings.md) | Compiled tests lacked what Go and Cargo give them | kubernetes | false pass | fixed |
@@ -1579,6 +1580,13 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [file-that-git-ignores-is-sent-and-stored](file-that-git-ignores-is-sent-and-stored.md) | A file that git ignores was sent and stored | security | loss | fixed |
+| [variable-of-a-compose-service-runs-a-command-outside](variable-of-a-compose-service-runs-a-command-outside.md) | A member's variable ran a command on the user's machine | security | loss | fixed |
+| [replay-of-an-edited-file-reads-the-callers-files](replay-of-an-edited-file-reads-the-callers-files.md) | An edited folder of results read the files of whoever replayed it | security | loss | fixed |
+| [python-in-the-home-folder-sends-the-whole-home](python-in-the-home-folder-sends-the-whole-home.md) | A Python in the home folder sent the whole home folder | security | loss | fixed |
+| [projects-python-files-run-outside-the-guest](projects-python-files-run-outside-the-guest.md) | A project's `json.py` ran on the user's machine | security | loss | fixed |
+| [farms-token-is-sent-with-the-project](farms-token-is-sent-with-the-project.md) | A farm's own token was sent with the project | security | loss | fixed |
+| [farms-store-and-backups-are-readable-by-every-user](farms-store-and-backups-are-readable-by-every-user.md) | Every user of a machine could read a farm's store and backups | security | loss | fixed |
 | [agent-forgets-revocations-before-the-restored-farm-has-them](agent-forgets-revocations-before-the-restored-farm-has-them.md) | An agent forgot revocations before the restored farm had them | security | loss | fixed |
 | [copied-cookie-outlived-sign-out](copied-cookie-outlived-sign-out.md) | A copy of the cookie worked after Sign out | security | loss | fixed |
 | [guests-of-a-containers-root-were-root](guests-of-a-containers-root-were-root.md) | The guests of a container's root were root | security | loss | fixed |

@@ -1,6 +1,7 @@
 //! The `lockstep` command.
 
 mod arguments;
+mod caches;
 mod cluster;
 mod connection;
 mod exit;

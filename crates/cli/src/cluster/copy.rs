@@ -57,7 +57,7 @@ impl Copy {
         let scratch = match &landing {
             Landing::Replace(folder) if folder.is_dir() => tempfile::tempdir_in(folder),
             Landing::Replace(place) => tempfile::tempdir_in(place.parent().unwrap_or(place)),
-            Landing::WriteInto => tempfile::tempdir(),
+            Landing::WriteInto => lockstep_packing::private::temporary_folder(),
         };
         let scratch = scratch.map_err(Failure::bad_path(&to))?;
         let archive = interrupt.or(farm.client()?.files(id, &member, &path).err_into()).await?;

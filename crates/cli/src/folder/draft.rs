@@ -1,12 +1,14 @@
 //! Results are written beside their folder, and take the place of an earlier run's only once they are whole.
 
 use super::{
-    RECORD, REPORT, ResultFolder,
+    BRANCH, RECORD, REPORT, ResultFolder,
     listing::{self, Listing},
 };
 use crate::exit::{Failure, Result};
 use itertools::Itertools;
 use lockstep_api::{Record, Report, lock_or_give_up};
+use lockstep_packing::{private, results::UPLOADS_FOLDER};
+use lockstep_record::recording::{self, EPISODE_FILE};
 use rustix::{
     fs::{Access, AtFlags, CWD, RenameFlags, StatxFlags, accessat, renameat_with, statx},
     io::Errno,
@@ -20,11 +22,15 @@ use std::{
 use tempfile::TempDir;
 
 const PREFIX: &str = ".lockstep-draft-";
+/// These have what the episode was sent. Reports and logs are as open as the umask has them.
+const PRIVATE: [&str; 4] = [UPLOADS_FOLDER, EPISODE_FILE, BRANCH, recording::FOLDER];
 
 /// A hidden folder that goes with this value. Its lock tells other commands that it is in use.
 pub struct Draft {
     temporary: TempDir,
     pub folder: ResultFolder,
+    /// Those of a new folder. It has them only once it is in place.
+    permissions: fs::Permissions,
     _lock: File,
 }
 
@@ -69,10 +75,11 @@ impl Draft {
 
     fn make(out: &Path) -> io::Result<Self> {
         let temporary = tempfile::Builder::new().prefix(PREFIX).tempdir_in(out)?;
-        let lock = File::open(&temporary)?;
+        let (lock, permissions) = (File::open(&temporary)?, temporary.path().metadata()?.permissions());
+        close(temporary.path());
         // Where a file system has no locks, nobody sweeps either.
         let _ = lock.try_lock_shared();
-        Ok(Self { folder: ResultFolder::new(temporary.path().to_owned()), temporary, _lock: lock })
+        Ok(Self { folder: ResultFolder::new(temporary.path().to_owned()), temporary, permissions, _lock: lock })
     }
 
     pub fn path(&self) -> &Path {
@@ -91,7 +98,9 @@ impl Draft {
     /// Moves the results there, unless that is a finding, is write-protected, is a full disk of its own, or has something
     /// in their way that no run wrote.
     pub fn move_to(&self, target: &Path) -> io::Result<bool> {
+        PRIVATE.iter().for_each(|name| close(&self.path().join(name)));
         if rename_if_free(self.path(), target)? {
+            let _ = fs::set_permissions(target, self.permissions.clone());
             return Ok(true);
         }
         let new = listing::contents(self.path(), |_| true)?;
@@ -103,6 +112,9 @@ impl Draft {
         // Wherever this is cut short, the folder has no report, and its record lists all that must go next time.
         for path in between(RECORD, new.iter(), REPORT).filter(|path| new.contains(*path)) {
             bring(&near.as_ref().unwrap_or(self).path().join(path), &target.join(path))?;
+            if PRIVATE.iter().any(|name| path == *name) {
+                close(&target.join(path));
+            }
         }
         Ok(true)
     }
@@ -206,6 +218,11 @@ fn remove(path: &Path) -> io::Result<()> {
         Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::NotFound) => Ok(()),
         removed => removed,
     }
+}
+
+/// It may be missing, and some file systems have no modes.
+fn close(path: &Path) {
+    let _ = private::close(path);
 }
 
 fn bring(from: &Path, to: &Path) -> io::Result<()> {

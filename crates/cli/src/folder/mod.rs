@@ -97,7 +97,7 @@ impl ResultFolder {
         if path.join(RECORD).exists() {
             return Ok(vec![Self::new(path.to_owned())]);
         } else if saved::is_saved_cluster(path) {
-            let folder = tempfile::tempdir()?;
+            let folder = lockstep_packing::private::temporary_folder()?;
             saved::unpack_results(path, folder.path()).map_err(Failure::bad_path(path))?;
             return Ok(vec![Self(folder.path().to_owned(), Some(folder))]);
         }

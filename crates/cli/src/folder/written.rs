@@ -1,6 +1,7 @@
 //! What commands have written among the user's files. It is neither an episode to run nor a file to upload.
 
 use super::{FINDING, RECORD, REPORT, draft::is_draft, listing};
+use crate::{caches, nodes::kept::is_kept};
 use lockstep_client::Client;
 use lockstep_packing::spares;
 use std::{
@@ -9,15 +10,26 @@ use std::{
 };
 use walkdir::WalkDir;
 
-/// The files of results below a folder, and the folders that have nothing else. `own` has the paths that this command
+/// Lockstep's own files below a folder, and the folders that have nothing else. `own` has the paths that this command
 /// writes to. What cannot be read counts as the user's, so that its reader meets the error.
 pub fn below(root: &Path, own: &[PathBuf]) -> HashSet<PathBuf> {
-    let (mut written, mut folders) = (HashSet::new(), Vec::new());
-    let mut walk = WalkDir::new(root).into_iter();
+    search(root, own).0
+}
+
+/// It also gives those among them that are never sent, even if the episode names their folder.
+fn search(root: &Path, own: &[PathBuf]) -> (HashSet<PathBuf>, HashSet<PathBuf>) {
+    let (mut written, mut kept, mut folders) = (HashSet::new(), HashSet::new(), Vec::new());
+    let (mut walk, caches) = (WalkDir::new(root).into_iter(), caches::real_folders());
     while let Some(entry) = walk.next() {
         let Ok(entry) = entry else { continue };
         let (path, is_folder) = (entry.path(), entry.file_type().is_dir());
-        if entry.depth() > 0 && is_folder && (is_draft(path) || path.ends_with(spares::FOLDER)) {
+        if entry.depth() > 0 && (is_kept(path) || is_folder && caches::is_one(path, &caches)) {
+            kept.insert(path.to_owned());
+            written.insert(entry.into_path());
+            if is_folder {
+                walk.skip_current_dir();
+            }
+        } else if entry.depth() > 0 && is_folder && (is_draft(path) || path.ends_with(spares::FOLDER)) {
             written.insert(entry.into_path());
             walk.skip_current_dir();
         } else if is_folder {
@@ -41,14 +53,26 @@ pub fn below(root: &Path, own: &[PathBuf]) -> HashSet<PathBuf> {
             written.remove(&folder);
         }
     }
-    written
+    (written, kept)
 }
 
-/// A client whose uploads leave results out, unless a folder is one run's or has nothing else, and so is named for them.
+/// The real paths of a command's files and folders, which need not exist yet.
+pub fn real_paths<'a>(own: impl IntoIterator<Item = &'a Path>) -> Vec<PathBuf> {
+    let real = |path: &Path| {
+        let path = std::path::absolute(path).ok()?;
+        path.ancestors().find_map(|above| {
+            Some(PathBuf::from_iter(above.canonicalize().ok()?.iter().chain(path.strip_prefix(above).ok()?)))
+        })
+    };
+    own.into_iter().filter_map(real).collect()
+}
+
+/// A client whose uploads leave Lockstep's own files out. Results stay in a folder that is one run's or has nothing else,
+/// and so is named for them.
 pub fn left_out_by<'a>(client: &Client, own: impl IntoIterator<Item = &'a Path>) -> Client {
-    let own = Vec::from_iter(own.into_iter().filter_map(|path| path.canonicalize().ok()));
+    let own = real_paths(own);
     client.clone().leaving_out(move |root| {
-        let is_wanted = |written: &HashSet<_>| written.contains(root) || written.contains(&root.join(RECORD));
-        Some(below(root, &own)).filter(|written| !is_wanted(written)).unwrap_or_default()
+        let (written, kept) = search(root, &own);
+        if written.contains(root) || written.contains(&root.join(RECORD)) { kept } else { written }
     })
 }

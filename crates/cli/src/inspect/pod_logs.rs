@@ -17,7 +17,7 @@ pub async fn print(results: &Results, selector: &Selector, has_dates: bool, prin
     let cluster = Cluster::read(match results {
         Results::Folder(folder) => folder.path(),
         Results::Farm(client, id) => {
-            download = tempfile::tempdir()?;
+            download = lockstep_packing::private::temporary_folder()?;
             client.save_output(*id, download.path()).await?;
             download.path()
         }

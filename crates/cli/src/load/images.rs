@@ -1,8 +1,12 @@
-//! Where the images come from that episodes only name.
+//! What episodes get from this machine beside the files that they name: images, projects and toolchains.
 
-use crate::exit::{Exit, Result};
+use crate::{
+    caches,
+    exit::{Exit, Result},
+    folder::written,
+};
 use lockstep_episode::Episode;
-use lockstep_kubernetes::Supplier;
+use lockstep_kubernetes::{Supplier, built_images};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Default, PartialEq, clap::Args)]
@@ -12,26 +16,32 @@ pub struct Images {
     pub folder: Option<PathBuf>,
 }
 
-pub fn cache(name: &str) -> PathBuf {
-    dirs::cache_dir().unwrap_or_default().join("lockstep").join(name)
+/// Whether the project's own commands run: its builds, its compilers and its Python.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Commands {
+    Run,
+    /// The episodes then lack what those would give.
+    Skip,
 }
 
 impl Images {
-    pub async fn resolve(&self, episodes: &mut [Episode]) -> Result<()> {
-        let mut images = lockstep_oci::Images::new(self.folder.clone(), cache("named-images"));
-        // Some CI systems keep caches only inside the project's folder.
-        let own = || self.folder.iter().cloned().chain([cache("")]).filter_map(|folder| folder.canonicalize().ok());
-        let left_out = |root: &Path| crate::folder::written::below(root, &[]).into_iter().chain(own()).collect();
-        let mut supplier = Supplier::new(cache("kubernetes"), &left_out, &|news| eprintln!("{news}"));
-        let suites = lockstep_suite::Supplier::new(&cache("suites"), &left_out, &|news| eprintln!("{news}"));
+    pub async fn resolve(&self, episodes: &mut [Episode], commands: Commands) -> Result<()> {
+        let mut images = lockstep_oci::Images::new(self.folder.clone(), caches::folder("named-images"));
+        let own = || self.folder.iter().filter_map(|folder| folder.canonicalize().ok());
+        let left_out = |root: &Path| written::below(root, &[]).into_iter().chain(own()).collect();
+        let mut supplier = Supplier::new(caches::folder("kubernetes"), &left_out, &|news| eprintln!("{news}"));
+        let suites = lockstep_suite::Supplier::new(&caches::folder("suites"), &left_out, &|news| eprintln!("{news}"));
         let _ = lockstep_api::tls::provider().install_default();
         for episode in episodes {
             let resolve = async {
-                supplier.build_images(episode, &mut images)?;
+                images.expect_builds(&built_images(episode))?;
+                if commands == Commands::Run {
+                    supplier.build_images(episode, &mut images)?;
+                }
                 supplier.give_node_images(episode)?;
                 images.resolve(episode, |news| eprintln!("{news}")).await?;
                 supplier.give_files(episode, &mut images).await?;
-                suites.give_files(episode)
+                if commands == Commands::Run { suites.give_files(episode) } else { Ok(()) }
             };
             resolve.await.map_err(|error| Exit::BAD_INPUT.because(error))?;
         }

@@ -4,7 +4,7 @@ mod images;
 mod inputs;
 pub mod toolchain;
 
-pub use images::cache;
+pub use images::Commands;
 pub use inputs::{Input, Inputs};
 
 use crate::exit::{Exit, Failure, Result};
@@ -119,7 +119,7 @@ impl Overrides {
 
     pub async fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
         let mut episode = self.loader(programs)(&path.to_owned().into())?;
-        self.images.resolve(std::slice::from_mut(&mut episode)).await.map(|()| episode)
+        self.images.resolve(std::slice::from_mut(&mut episode), Commands::Run).await.map(|()| episode)
     }
 
     /// For many files, which may all name one large folder.
@@ -193,7 +193,7 @@ impl Tracing {
 /// Loads a batch's files, and finds the images that they name.
 pub async fn load_all(files: &[Input], overrides: &Overrides, programs: Programs) -> Result<Vec<Episode>> {
     let mut episodes = read_all(files, overrides, programs)?;
-    overrides.images.resolve(&mut episodes).await.map(|()| episodes)
+    overrides.images.resolve(&mut episodes, Commands::Run).await.map(|()| episodes)
 }
 
 /// Each episode must be able to end, and have a folder of results to itself.

@@ -4,6 +4,7 @@ mod agent;
 mod backup;
 mod controller;
 mod identity;
+pub mod kept;
 mod local;
 mod page;
 mod place;

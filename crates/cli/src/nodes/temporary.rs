@@ -4,7 +4,7 @@ use super::local::{Agents, Starting};
 use lockstep_api::{ClusterId, Error, ErrorKind, Result, Space, link::LEAST_DISK_BYTES};
 use lockstep_client::Client;
 use lockstep_controller::{Config, DiskSharing, Objects};
-use std::{fs::Permissions, net::Ipv4Addr, os::unix::fs::PermissionsExt, path::PathBuf, time::Duration};
+use std::{net::Ipv4Addr, path::PathBuf, time::Duration};
 use tempfile::TempDir;
 use tokio::{sync::broadcast, task::JoinSet};
 use tokio_util::task::TaskTracker;
@@ -86,7 +86,7 @@ impl LocalFarm {
 
 /// A folder for a farm that is thrown away, which only its user can enter.
 pub fn folder() -> Result<TempDir> {
-    let folder = tempfile::Builder::new().prefix("lockstep-").permissions(Permissions::from_mode(0o700)).tempdir();
+    let folder = lockstep_packing::private::temporary_folder();
     let help = "set TMPDIR to a folder that you can write to";
     folder
         .map_err(|error| ErrorKind::Internal.because(format!("cannot start a temporary farm: {error}\n help: {help}")))

@@ -29,7 +29,7 @@ pub const UNUSED_TOKEN_FILE: &str = "token-is-unused";
 pub const ENV_FILE: &str = "env";
 const TOKEN_LOOK_GAP: Duration = Duration::from_millis(500);
 const ENV_START: &str = "export LOCKSTEP_SERVER=";
-const PORT_FILE: &str = "last-port";
+pub const PORT_FILE: &str = "last-port";
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -189,7 +189,7 @@ fn is_new_farm_wanted(data: &Path) -> io::Result<bool> {
 }
 
 pub fn is_farms_env(file: &Path) -> bool {
-    fs::read(file).is_ok_and(|text| text.starts_with(ENV_START.as_bytes()))
+    super::kept::start_of(file).starts_with(ENV_START)
 }
 
 /// A restore that puts another farm in this one's place brings its token, and deletes the variables that name the old one.

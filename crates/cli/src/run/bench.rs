@@ -124,7 +124,7 @@ impl Bench {
 
     async fn round(&self, binary: &Path, file: &Path, interrupt: &mut Interrupt) -> Result<Round> {
         let started = Instant::now();
-        let out = tempfile::tempdir()?;
+        let out = lockstep_packing::private::temporary_folder()?;
         let mut command = Command::new(binary);
         command.args(["run", "--json", "--out"]).arg(out.path()).args(self.passed_on.flags()).arg("--").arg(file);
         // No round may start from a base run that another has left.

@@ -4,7 +4,6 @@ use super::{Options, collect::Collection, destination::Destination, junit::Cases
 use crate::{
     exit::{Exit, Failure, Result},
     interrupt::Interrupt,
-    load,
     nodes::LocalFarm,
     print::Printer,
 };
@@ -89,10 +88,10 @@ impl Listing<'_> {
             return Ok(Some(if exit == Exit::PASSED { Exit::SERVICE } else { exit }));
         }
         for Verdict { episode, cluster, .. } in verdicts {
-            let (folder, suite) = (tempfile::tempdir()?, &mut *suites[episode as usize]);
+            let (folder, suite) = (lockstep_packing::private::temporary_folder()?, &mut *suites[episode as usize]);
             interrupt.or(client.save_output(cluster, folder.path()).err_into()).await?;
             let name = PathBuf::from(&suite.name);
-            forks::add(suite, folder.path(), &load::cache("suites")).map_err(Failure::bad_path(&name))?;
+            forks::add(suite, folder.path(), &crate::caches::folder("suites")).map_err(Failure::bad_path(&name))?;
         }
         Ok(None)
     }

@@ -9,6 +9,7 @@ mod audits;
 mod backups;
 mod bad_input;
 mod bad_uploads;
+mod boundary;
 mod callers;
 mod ci_jobs;
 mod commands;

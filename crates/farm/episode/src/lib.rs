@@ -45,8 +45,8 @@ pub use file::{
     json_schema, load, parse,
 };
 pub use model::{
-    Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
-    folder_name, member_address,
+    Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Needs, Source,
+    Warp, folder_name, member_address,
 };
 pub use mute::{MAX_MUTES, mutes, mutes_assertion, mutes_test};
 pub use patterns::HeldPatterns;

@@ -273,6 +273,20 @@ pub struct Member {
     /// It is no part of the system under test, so a sweep or a search hits it only if that names it.
     #[serde(default)]
     pub bystander: bool,
+    #[serde(skip)]
+    pub needs: Needs,
+}
+
+/// What a member has yet to get from the user's machine, which may take running commands there.
+///
+/// Only the tables `[test]` and `[kubernetes]` fill it in. It is in no format, so no variable or stored episode can.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Needs {
+    pub suite: Option<Box<lockstep_suite_plan::Plan>>,
+    /// Whether the plan in its variable [`lockstep_node_plan::PLAN_VARIABLE`] is Lockstep's own, and is not yet supplied.
+    pub node_plan: bool,
+    /// The `inputs` of a test as they were written, which may lead through links.
+    pub inputs: Vec<PathBuf>,
 }
 
 fn one_cpu() -> u16 {
@@ -390,6 +404,7 @@ impl Member {
             roles: BTreeMap::new(),
             actions: BTreeMap::new(),
             bystander: false,
+            needs: Needs::default(),
         }
     }
 

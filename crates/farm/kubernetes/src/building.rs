@@ -9,6 +9,7 @@ use lockstep_stand_ins::{
     docker::{Builds, Built, NOTE_FLAG, Note},
 };
 use std::{
+    collections::{BTreeSet, HashSet},
     env,
     fs::{self, File, Permissions},
     io,
@@ -115,6 +116,26 @@ pub fn run(build: &Build, cache: &Cache, program: &Path) -> io::Result<Outcome> 
         })
     };
     Ok(Outcome { archives: names.iter().map(save).collect::<io::Result<_>>()?, builds: noted(notes.path())? })
+}
+
+/// Refuses an image that has taken in results or a farm's files. `left_out` gives those in a folder.
+pub fn check_contexts(builds: &Builds, left_out: &dyn Fn(&Path) -> HashSet<PathBuf>) -> io::Result<()> {
+    for (name, Built { recipe, copied, .. }) in builds {
+        let context = recipe.context.canonicalize().map_err(about(recipe.context.display()))?;
+        let own = left_out(&context);
+        let below = copied.keys().filter_map(|path| path.strip_prefix(&recipe.context).ok());
+        let taken =
+            below.filter_map(|path| path.ancestors().filter(|it| *it != "" && own.contains(&context.join(it))).last());
+        let taken = Vec::from_iter(BTreeSet::from_iter(taken.map(|path| path.display().to_string())));
+        if !taken.is_empty() {
+            let (taken, context) = (taken.join(", "), context.display());
+            return Err(io::Error::other(format!(
+                "the build of `{name}` has copied Lockstep's own files, which may hold secrets: {taken}\n \
+                 help: add them to {context}/.dockerignore"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// With no tag, Docker would take every image of the repository.

@@ -19,13 +19,13 @@ mod supply;
 mod tests;
 
 pub use node_image::{DEFAULT_VERSION, build as build_node_image};
-pub use supply::Supplier;
+pub use supply::{Supplier, built_images};
 
 use kind::{Layout, Role};
 use lockstep_episode::{Invalid, Kubernetes, Member, Step, limits::MAX_MEMBERS, member_address};
 use lockstep_node_plan::{self as plan, API_PORT, Action, KUBECONFIG, PLAN_VARIABLE, PROGRAM, Plan};
 use lockstep_stand_ins::whole_name;
-use lockstep_suite::{cache, staging};
+use lockstep_suite::{cache, listing, staging};
 use std::{collections::BTreeMap, net::SocketAddrV4};
 
 /// With a version after it, the name of a node's image that is yet to be built or found in the cache.
@@ -111,13 +111,14 @@ fn with_plan((mut member, plan): (Member, Plan)) -> Member {
         member.on_failure = [PROGRAM, plan::evidence::FLAG, lockstep_evidence::GUEST_FOLDER].map(Into::into).into();
     }
     member.env.insert(PLAN_VARIABLE.into(), serde_json::to_string(&plan).expect("a plan is plain data"));
+    member.needs.node_plan = true;
     member.env.entry("KUBECONFIG".into()).or_insert(KUBECONFIG.into());
     member
 }
 
-/// The plan of a member that [`expand`] has made.
+/// The plan of a member that [`expand`] has made, until it is supplied. Any file can set the variable of another member.
 fn plan_of(member: &Member) -> Option<Plan> {
-    serde_json::from_str(member.env.get(PLAN_VARIABLE)?).ok()
+    serde_json::from_str(member.env.get(PLAN_VARIABLE).filter(|_| member.needs.node_plan)?).ok()
 }
 
 /// With kind's names: `kind-worker`, `kind-worker2` and so on.

@@ -120,7 +120,7 @@ fn lay_out_step(step: &InstallStep, test: &Member, tests_files: &Files) -> Resul
             (format!("helm {}", shown(chart)), helm)
         }
         InstallAction::Run(words) => {
-            lockstep_suite::run_as_test(&mut machine, words, &text_of(&step.folder)?);
+            lockstep_suite::run_as_test(&mut machine, test, words, &text_of(&step.folder)?);
             (format!("run {}", words.join(" ").lines().next().unwrap_or_default()), Action::Run(words.clone()))
         }
     };

@@ -3,7 +3,7 @@
 use crate::{
     NODE_IMAGE, building,
     cache::{Cache, about, fixed_time},
-    fetching, node_image, plan_of,
+    fetching, listing, node_image, plan_of,
     staging::{self, InOrder, Times},
 };
 use lockstep_episode::{Episode, GuestFile, Member, Source};
@@ -40,7 +40,7 @@ pub struct Supplier<'a> {
     /// By their sources, each with whether it loses what git ignores.
     staged: HashMap<(PathBuf, bool), PathBuf>,
     staged_in_order: HashMap<Vec<(PathBuf, bool)>, InOrder>,
-    /// The builds that have run for this command, which episodes may share.
+    /// The builds that have run last, whose files the project has. The next episode may have the same.
     built: Vec<(Build, building::Outcome)>,
 }
 
@@ -50,6 +50,16 @@ fn lacks(member: &Member, path: &str) -> bool {
 
 fn give(member: &mut Member, path: &str, source: PathBuf) {
     member.files.push(GuestFile { path: path.to_owned(), source: Source::Local(source) });
+}
+
+fn builds_of(episode: &Episode) -> Vec<Build> {
+    let builds = |plan| if let Plan::Test(_, test) = plan { test.outside.builds } else { Vec::new() };
+    episode.members.iter().filter_map(plan_of).flat_map(builds).collect()
+}
+
+/// The names of the images that an episode's `build` commands make.
+pub fn built_images(episode: &Episode) -> Vec<String> {
+    builds_of(episode).into_iter().flat_map(|build| build.images).collect()
 }
 
 /// The file is in Lockstep's own cache of images.
@@ -110,23 +120,33 @@ impl<'a> Supplier<'a> {
             }
         }
         for (part, name) in &software.system_images {
-            give(node, &system_image_path(part), self.archive(name, images).await?);
+            if let Some(archive) = self.archive(name, images).await? {
+                give(node, &system_image_path(part), archive);
+            }
         }
         Ok(())
     }
 
+    /// Whether [`build_images`](Self::build_images) would run commands, which may change any file.
+    pub fn must_build(&self, episode: &Episode) -> bool {
+        let builds = builds_of(episode);
+        !builds.is_empty() && !builds.iter().eq(self.built.iter().map(|(build, _)| build))
+    }
+
     /// Runs the episode's `build` commands. It must come before images are looked for, and before the project is copied.
     pub fn build_images(&mut self, episode: &Episode, images: &mut Images) -> io::Result<()> {
-        for member in episode.members.iter().filter(|member| lacks(member, PROGRAM)) {
-            let Some(Plan::Test(_, test)) = plan_of(member) else { continue };
-            for build in test.outside.builds {
-                if self.outcome(&build).is_none() {
-                    (self.tell)(&format!("Building {} with `{}`", build.images.join(", "), build.run.join(" ")));
-                    self.built.push((build.clone(), building::run(&build, &self.copies, &self.program()?)?));
-                }
-                let archives = self.outcome(&build).into_iter().flat_map(|outcome| &outcome.archives);
-                build.images.iter().zip(archives).try_for_each(|(name, folder)| images.take_from(name, folder))?;
+        if self.must_build(episode) {
+            (self.staged, self.staged_in_order, self.built) = Default::default();
+            for build in builds_of(episode) {
+                (self.tell)(&format!("Building {} with `{}`", build.images.join(", "), build.run.join(" ")));
+                let outcome = building::run(&build, &self.copies, &self.program()?)?;
+                building::check_contexts(&outcome.builds, self.left_out)?;
+                self.built.push((build, outcome));
             }
+        }
+        for build in builds_of(episode) {
+            let archives = self.outcome(&build).into_iter().flat_map(|outcome| &outcome.archives);
+            build.images.iter().zip(archives).try_for_each(|(name, folder)| images.take_from(name, folder))?;
         }
         Ok(())
     }
@@ -145,7 +165,7 @@ impl<'a> Supplier<'a> {
                 let ran = self.outcome(build).into_iter().flat_map(|outcome| outcome.builds.clone());
                 builds.extend(ran.filter(|(name, _)| build.images.iter().any(|it| whole_name(it) == *name)));
             }
-            let files = staging::list(folder, true, (self.left_out)(folder))?;
+            let files = listing::list(folder, true, (self.left_out)(folder))?;
             let text = serde_json::to_vec(&building::with_sources(builds, &files))?;
             give(test, BUILDS_PATH, self.copies.file(&text, 0o644)?);
         }
@@ -157,13 +177,14 @@ impl<'a> Supplier<'a> {
         let node_image = episode.members.first().and_then(|node| node.image.clone());
         for (index, steps) in episode.machine_places() {
             let member = episode.members[index].machine_mut(steps);
-            match plan_of(member).filter(|_| lacks(member, PROGRAM)) {
+            match plan_of(member) {
                 None => continue,
                 Some(Plan::Node(_, node)) => self.give_software(member, &node.software, images).await?,
                 Some(Plan::Balancer(_)) => {}
                 Some(Plan::Registry(names)) => {
                     for (nth, name) in names.iter().enumerate() {
-                        give(member, &archive_path(nth), self.archive(name, images).await?);
+                        let Some(archive) = self.archive(name, images).await? else { continue };
+                        give(member, &archive_path(nth), archive);
                         if let Some(manifests) = images.manifests_of(name).await? {
                             give(member, &manifests_path(nth), with_fixed_time(manifests)?);
                         }
@@ -178,19 +199,20 @@ impl<'a> Supplier<'a> {
                 }
             }
             give(member, PROGRAM, self.program()?);
+            member.needs.node_plan = false;
         }
         Ok(())
     }
 
-    async fn archive(&self, name: &str, images: &mut Images) -> io::Result<PathBuf> {
-        let path = images.path_of(name, self.tell).await?;
+    async fn archive(&self, name: &str, images: &mut Images) -> io::Result<Option<PathBuf>> {
+        let Some(path) = images.path_of(name, self.tell).await? else { return Ok(None) };
         if path.is_dir() {
             let (path, help) = (path.display(), "put an archive there, as `docker save` writes");
             return Err(io::Error::other(format!(
                 "pods cannot use {path} for `{name}`: it is a root folder\n help: {help}"
             )));
         }
-        with_fixed_time(path)
+        with_fixed_time(path).map(Some)
     }
 
     /// The folder in which a machine starts is a project's, and loses what git ignores. All else was named.

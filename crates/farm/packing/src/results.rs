@@ -11,6 +11,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
+use walkdir::{DirEntry, WalkDir};
 
 pub const UPLOADS_FOLDER: &str = Source::PACKED_FOLDER;
 pub const RECORD: &str = "record.json";
@@ -55,7 +56,22 @@ pub fn read_episode(folder: &Path) -> Result<Episode> {
 }
 
 /// The episode that replays a folder of results exactly. Its recording has yet to be uploaded.
+///
+/// Anybody may have written the folder, so the episode names nothing else on this machine.
 pub fn read_replay(folder: &Path) -> Result<Episode> {
-    let recording = Source::Local(std::path::absolute(folder.join(FOLDER))?);
-    Ok(Episode { follow: Some(Follow { recording, until_ns: None }), ..read_episode(folder)? })
+    let refuse = |why: String| ErrorKind::BadInput.because(format!("{} cannot be replayed: {why}", folder.display()));
+    let mut episode = Episode { follow: None, ..read_episode(folder)? };
+    for source in episode.sources_mut() {
+        match source {
+            Source::Stored(digest) if upload::is_digest(digest) => {}
+            Source::Stored(other) => return Err(refuse(format!("{other:?} is not the digest of an upload"))),
+            Source::Local(path) => return Err(refuse(format!("it names {}, which is no upload", path.display()))),
+        }
+    }
+    let recording = std::path::absolute(folder.join(FOLDER))?;
+    let mut entries = WalkDir::new(&recording).follow_root_links(false).into_iter().flatten();
+    if let Some(link) = entries.find(DirEntry::path_is_symlink) {
+        return Err(refuse(format!("{} is a symbolic link", link.path().display())));
+    }
+    Ok(Episode { follow: Some(Follow { recording: Source::Local(recording), until_ns: None }), ..episode })
 }

@@ -1,7 +1,7 @@
 //! Compressed copies of the uploads that folders of results share, so that an edit of one's upload costs no other its replay.
 //! They lie beside those folders, and each folder has a link to its own, so that it can be moved.
 
-use crate::results::upload_path;
+use crate::{private, results::upload_path};
 use std::{
     ffi::OsStr,
     fs::{self, File},
@@ -27,7 +27,7 @@ pub fn keep(out: &Path, digest: &str, archive: &Path, drafts: &Path) -> io::Resu
     }
     let draft = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o444)).tempfile_in(drafts)?;
     zstd::stream::copy_encode(File::open(archive)?, draft.as_file(), FASTEST_LEVEL)?;
-    fs::create_dir_all(out.join(FOLDER))?;
+    private::make_folder(&out.join(FOLDER))?;
     Ok(draft.persist(path(out, digest)).map(drop)?)
 }
 
@@ -48,7 +48,7 @@ fn digest_in(name: &OsStr) -> Option<&str> {
 
 /// Has another folder hold a spare too, in no more room if it can.
 pub fn give(out: &Path, other: &Path, digest: &str) -> io::Result<()> {
-    fs::create_dir_all(other.join(FOLDER))?;
+    private::make_folder(&other.join(FOLDER))?;
     let (from, to) = (path(out, digest), path(other, digest));
     fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop))
 }

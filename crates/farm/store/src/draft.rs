@@ -4,6 +4,7 @@ use bytes::Bytes;
 use std::{
     fs,
     io::{self, Write},
+    os::unix::fs::DirBuilderExt,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
@@ -81,9 +82,14 @@ impl Draft {
 
 /// Makes a folder and those above it, but fails if `top` is missing.
 pub fn make_folders(top: &Path, folder: &Path, flush: bool) -> io::Result<()> {
+    make_folders_with_mode(top, folder, 0o777, flush)
+}
+
+/// The mode is only for the last.
+pub fn make_folders_with_mode(top: &Path, folder: &Path, mode: u32, flush: bool) -> io::Result<()> {
     let Some(parent) = folder.parent().filter(|_| folder != top && !folder.is_dir()) else { return Ok(()) };
     make_folders(top, parent, flush)?;
-    match fs::create_dir(folder) {
+    match fs::DirBuilder::new().mode(mode).create(folder) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
             Err(io::Error::new(error.kind(), format!("cannot make {}: {error}", folder.display())))
         }

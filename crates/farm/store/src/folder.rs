@@ -2,7 +2,7 @@
 
 use super::{
     STATE,
-    draft::{Draft, make_folders},
+    draft::{Draft, make_folders, make_folders_with_mode},
     not_stored,
     room::Room,
 };
@@ -62,9 +62,10 @@ fn identify(folder: io::Result<fs::Metadata>) -> StateFolder {
     folder.ok().map(|found| (found.dev(), found.ino()))
 }
 
-/// Makes a folder and those above it. With `flush`, each outlasts a power loss.
+/// Makes a folder that only its owner can enter, and those above it. One that is there keeps its mode, so that an
+/// operator can share a store. With `flush`, each outlasts a power loss.
 pub fn make_folder(path: &Path, flush: bool) -> io::Result<()> {
-    make_folders("".as_ref(), &std::path::absolute(path)?, flush)?;
+    make_folders_with_mode("".as_ref(), &std::path::absolute(path)?, 0o700, flush)?;
     path.read_dir().map(drop)
 }
 

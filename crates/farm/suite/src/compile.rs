@@ -30,8 +30,11 @@ fn script(folder: &Path, name: &str, text: &str) -> io::Result<PathBuf> {
 
 /// The variables that the `[env]` tables of a project's Cargo settings give its tests. Those of the user's home may be secrets.
 fn configured_names(folder: &Path) -> Vec<String> {
-    let folders = folder.ancestors().filter(|folder| env::home_dir().is_none_or(|home| home != *folder));
-    let files = folders.flat_map(|folder| [".cargo/config.toml", ".cargo/config"].map(|name| folder.join(name)));
+    let homes = [env::home_dir().map(|home| home.join(".cargo")), env::var_os("CARGO_HOME").map(PathBuf::from)];
+    let homes = Vec::from_iter(homes.iter().flatten().flat_map(|home| home.canonicalize()));
+    let folders = folder.ancestors().flat_map(|folder| folder.join(".cargo").canonicalize());
+    let folders = folders.filter(|folder| !homes.contains(folder));
+    let files = folders.flat_map(|folder| ["config.toml", "config"].map(|name| folder.join(name)));
     let table = |file| fs::read_to_string(file).ok()?.parse::<toml::Table>().ok()?.remove("env")?.as_table().cloned();
     files.filter_map(table).flatten().map(|(name, _)| name).collect()
 }

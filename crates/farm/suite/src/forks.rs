@@ -3,7 +3,7 @@
 use crate::{copies_in, give, given, set_job};
 use lockstep_episode::{Branch, Episode, Member, limits::MAX_NAME_BYTES};
 pub use lockstep_suite_plan::Test;
-use lockstep_suite_plan::{BRANCHES_PATH, JOB_VARIABLE, Job, LISTED_PATH, PLAN_VARIABLE, Plan, STARTED_PATH, TestName};
+use lockstep_suite_plan::{BRANCHES_PATH, JOB_VARIABLE, Job, LISTED_PATH, STARTED_PATH, TestName};
 use serde::de::DeserializeOwned;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -17,9 +17,8 @@ const DIGEST_DIGITS: usize = 10;
 /// Whether it asks for a fork for each test, and has not got them yet.
 pub fn are_wanted(episode: &Episode) -> bool {
     let asks = |member: &Member| {
-        let plan = member.env.get(PLAN_VARIABLE).and_then(|plan| serde_json::from_str::<Plan>(plan).ok());
         let job = member.env.get(JOB_VARIABLE).and_then(|job| serde_json::from_str(job).ok());
-        plan.is_some_and(|plan| plan.each) || job == Some(Job::Each)
+        member.needs.suite.as_ref().is_some_and(|plan| plan.each) || job == Some(Job::Each)
     };
     !episode.is_derived() && episode.members.iter().any(asks)
 }

@@ -5,13 +5,15 @@
 pub mod cache;
 mod compile;
 pub mod forks;
+mod git;
+pub mod listing;
 mod outside;
 pub mod staging;
 mod toolchain;
 
 use cache::{Cache, fixed_time};
 use lockstep_episode::{Episode, GuestFile, Member, Source};
-use lockstep_suite_plan::{JOB_VARIABLE, Job, PLAN_PATH, PLAN_VARIABLE, PROGRAM, Plan, RESULTS_FOLDER, times};
+use lockstep_suite_plan::{JOB_VARIABLE, Job, PLAN_PATH, PROGRAM, Plan, RESULTS_FOLDER, times};
 use path_clean::PathClean;
 use staging::Times;
 use std::{
@@ -50,6 +52,10 @@ fn give(member: &mut Member, path: impl AsRef<Path>, source: PathBuf) -> io::Res
     Ok(())
 }
 
+fn is_from(file: &GuestFile, source: &Path) -> bool {
+    matches!(&file.source, Source::Local(own) if own == source)
+}
+
 /// The file on this machine that a member's `files` have at a path.
 fn given(member: &Member, path: &Path) -> Option<PathBuf> {
     member.files.iter().rev().find_map(|file| {
@@ -80,12 +86,11 @@ fn set_job(member: &mut Member, job: &Job) {
     member.env.insert(JOB_VARIABLE.into(), serde_json::to_string(job).expect("a job is plain data"));
 }
 
-/// Has a step of an install, whose machine has the test's variables, get its toolchain as the test does.
-pub fn run_as_test(machine: &mut Member, command: &[String], folder: &str) {
-    let tests = machine.env.get(PLAN_VARIABLE).and_then(|plan| serde_json::from_str::<Plan>(plan).ok());
-    let (tools, step) = (tests.unwrap_or_default().tools, Some((command.to_vec(), folder.to_owned())));
-    let plan = Plan { has_kubernetes: true, tools, step, ..Plan::default() };
-    machine.env.insert(PLAN_VARIABLE.into(), serde_json::to_string(&plan).expect("a plan is plain data"));
+/// Has a step of an install get its toolchain as the test does.
+pub fn run_as_test(machine: &mut Member, test: &Member, command: &[String], folder: &str) {
+    let tools = test.needs.suite.as_ref().map(|plan| plan.tools.clone()).unwrap_or_default();
+    let step = Some((command.to_vec(), folder.to_owned()));
+    machine.needs.suite = Some(Plan { has_kubernetes: true, tools, step, ..Plan::default() }.into());
 }
 
 impl<'a> Supplier<'a> {
@@ -106,8 +111,8 @@ impl<'a> Supplier<'a> {
     pub fn give_files(&self, episode: &mut Episode) -> io::Result<()> {
         for (index, steps) in episode.machine_places() {
             let member = episode.members[index].machine_mut(steps);
-            if let Some(plan) = member.env.remove(PLAN_VARIABLE) {
-                self.supply(member, serde_json::from_str(&plan)?)?;
+            if let Some(plan) = member.needs.suite.take() {
+                self.supply(member, *plan)?;
             }
         }
         Ok(())

@@ -4,18 +4,14 @@
 
 use crate::{
     cache::{Cache, about, fixed_time},
-    outside,
+    listing::list,
 };
-use lockstep_episode::{limits::MAX_FILES_BYTES, may_hold_credential, units::format_size};
+use lockstep_episode::may_hold_credential;
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
-    ffi::OsStr,
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::{
-        ffi::OsStrExt,
-        fs::{PermissionsExt, symlink},
-    },
+    os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -134,41 +130,6 @@ impl Entry {
     }
 }
 
-/// The files that git tracks in a folder, with the folders that lead to them. No pattern makes git ignore these.
-fn tracked(folder: &Path) -> BTreeSet<PathBuf> {
-    let listed = outside::command("git".as_ref(), folder, &["ls-files", "-z", "--recurse-submodules"]).output();
-    let names = listed.map(|output| output.stdout).unwrap_or_default();
-    let names = names.split(|byte| *byte == 0).flat_map(|name| Path::new(OsStr::from_bytes(name)).ancestors());
-    names.filter(|name| *name != "").map(|name| folder.join(name)).collect()
-}
-
-/// The paths in a file or folder, each folder before what it holds.
-pub fn list(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>) -> io::Result<Vec<PathBuf>> {
-    let mut walk = ignore::WalkBuilder::new(source);
-    walk.standard_filters(heeds_git).hidden(false).ignore(false);
-    // A copy of a checkout may have lost its `.git`, and kept the secrets that its `.gitignore` names.
-    if source.ancestors().all(|folder| !folder.join(".git").exists()) {
-        walk.require_git(false).parents(false);
-    }
-    let mut tracked = if heeds_git { tracked(source) } else { BTreeSet::new() };
-    tracked.retain(|path| path.symlink_metadata().is_ok() && !path.ancestors().any(|it| left_out.contains(it)));
-    walk.filter_entry(move |entry| !(left_out.contains(entry.path()) || heeds_git && entry.file_name() == ".git"));
-    let (mut paths, mut bytes) = (BTreeSet::new(), 0);
-    for path in walk.build().map(|entry| entry.map(ignore::DirEntry::into_path)).chain(tracked.into_iter().map(Ok)) {
-        let path = path.map_err(io::Error::other)?;
-        let size = path.symlink_metadata().map_err(about(path.display()))?.len();
-        bytes += if paths.insert(path) { size } else { 0 };
-        if bytes > MAX_FILES_BYTES {
-            let help = "have git ignore what the test does not need, or give the episode a folder of its own";
-            let (source, most) = (source.display(), format_size(MAX_FILES_BYTES));
-            return Err(io::Error::other(format!(
-                "the test would get {source}, which holds over {most}\n help: {help}"
-            )));
-        }
-    }
-    Ok(Vec::from_iter(paths))
-}
-
 struct Listing {
     paths: Vec<PathBuf>,
     /// They are read once, since a file that is not copied can change them. A project's own folder has none: results go there.
@@ -183,6 +144,11 @@ impl Listing {
         });
         Ok(Self { folder_times: dated.collect(), paths })
     }
+}
+
+/// A copy of a folder with only these of its paths, which must include the folders that lead to them.
+pub fn stage_some(source: &Path, paths: BTreeSet<PathBuf>, times: Times, cache: &Cache) -> io::Result<PathBuf> {
+    copy(source, &Listing { paths: Vec::from_iter(paths), folder_times: BTreeMap::new() }, times, cache)
 }
 
 /// The copy is found by its contents, so it is never stale.

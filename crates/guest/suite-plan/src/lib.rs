@@ -10,9 +10,7 @@ use std::collections::BTreeMap;
 
 /// Where the member has the program.
 pub const PROGRAM: &str = "/lockstep/lockstep-test";
-/// It holds the [`Plan`] as JSON, from when the episode file is read until the member has got its files.
-pub const PLAN_VARIABLE: &str = "LOCKSTEP_SUITE";
-/// Where the member has it from then on.
+/// Where the member has its [`Plan`], as JSON.
 pub const PLAN_PATH: &str = "/lockstep/suite.json";
 /// It holds the [`Job`], as JSON.
 pub const JOB_VARIABLE: &str = "LOCKSTEP_SUITE_JOB";
@@ -27,7 +25,7 @@ pub const STARTED_PATH: &str = "/lockstep/suite-v1/started.json";
 /// The message of the assertion that a run reaches if its one test was skipped. So its report says that, whatever else is kept.
 pub const SKIPPED: &str = "lockstep: the test was skipped";
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// The user's command is this many words at the end of the member's.
     pub words: usize,
@@ -61,7 +59,7 @@ pub enum Runner {
 }
 
 /// A command that has tests.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {
     /// Its package or its target. The user's own command has none.
     pub name: String,

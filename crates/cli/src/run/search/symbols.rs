@@ -66,7 +66,7 @@ impl<'a> Uploads<'a> {
     /// A folder for it to use, and its contents.
     async fn get(&mut self, source: &'a Source) -> Result<&(TempDir, PathBuf)> {
         if !self.unpacked.contains_key(source) {
-            let folder = tempfile::tempdir()?;
+            let folder = lockstep_packing::private::temporary_folder()?;
             let contents = match source {
                 Source::Local(path) => path.clone(),
                 Source::Stored(digest) => {

@@ -125,7 +125,8 @@ impl SharedOutput {
 /// A cluster's output, in a temporary folder.
 pub(super) async fn unpacked(archives: ByteStream) -> Result<TempDir> {
     let unpack = async {
-        let folder = tempfile::tempdir().map_err(|error| ErrorKind::Internal.because(error))?;
+        let folder =
+            lockstep_packing::private::temporary_folder().map_err(|error| ErrorKind::Internal.because(error))?;
         upload::unpack_output(archives, folder.path().to_owned()).await.map(|()| folder)
     };
     unpack.await.map_err(|error| match error.kind {

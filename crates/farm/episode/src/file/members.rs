@@ -136,6 +136,7 @@ pub fn shared_settings(
         roles: table.roles.clone(),
         actions: table.actions.clone(),
         bystander: table.bystander,
+        needs: Default::default(),
     })
 }
 

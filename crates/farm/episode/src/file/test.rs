@@ -8,8 +8,8 @@ use super::{
     syntax::{EpisodeFile, MemberTable},
     values::{At, Duration, Size},
 };
-use crate::{Attachment, GuestFile, Invalid, Member, Readiness, Service, Source, plain_path};
-use lockstep_suite_plan::{PLAN_VARIABLE, Plan, Runner};
+use crate::{Attachment, GuestFile, Invalid, Member, Needs, Readiness, Service, Source, plain_path};
+use lockstep_suite_plan::{Plan, Runner};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use std::{collections::BTreeMap, env, net::Ipv4Addr, path::PathBuf};
@@ -178,8 +178,14 @@ impl Reading<'_> {
         }
         let (list, tools) = (self.words(&table.list).within(table)?, self.words(&table.tools).within(table)?);
         let plan = Plan { words: command.len(), each: table.each, runner: table.runner, list, tools, ..plan };
-        let plan = (PLAN_VARIABLE.to_owned(), serde_json::to_string(&plan).expect("a plan is plain data"));
-        let passed = table.pass_env.iter().filter_map(|name| Some((name.clone(), env::var(name).ok()?)));
+        let written =
+            |path: &At<PathBuf>| Ok(self.folder(path)?.join(self.vars.fill(&path.to_string_lossy()).within(path)?));
+        let inputs = table.inputs.iter().map(written).collect::<Result<_, Problem>>()?;
+        let passed = table.pass_env.iter().filter_map(|name| {
+            let help = "encode it, or put it in a file";
+            let not_text = |_| Invalid::new("pass_env", format!("the value of {name} is not UTF-8"), help);
+            Some(env::var_os(name)?.into_string().map(|value| (name.clone(), value)).map_err(not_text))
+        });
         let TestTable { image, files, results, cpus, memory, disk, .. } = &**table;
         let member = MemberTable {
             image: image.clone(),
@@ -193,8 +199,9 @@ impl Reading<'_> {
         };
         let env = table.env.iter().map(|(name, value)| Ok((name.clone(), self.vars.fill(value)?)));
         Ok(Member {
-            env: env.chain(passed.chain([plan]).map(Ok)).collect::<Result<_, _>>().within(table)?,
+            env: env.chain(passed).collect::<Result<_, _>>().within(table)?,
             command,
+            needs: Needs { suite: Some(plan.into()), inputs, ..Needs::default() },
             on_failure: self.words(&table.on_failure).within(table)?,
             ..members::shared_settings(&member, None, self.vars, self.sources, self.measured)?
         })

@@ -2,7 +2,7 @@
 //!
 //! The member gets only the libraries that the project needs, and never the user's whole cache.
 
-use super::Toolchain;
+use super::{Toolchain, prefix::named};
 use crate::{
     cache::fixed_time,
     give,
@@ -18,6 +18,8 @@ use walkdir::WalkDir;
 
 /// The parts of Go's installation that only its own developers use.
 const GO_UNUSED: [&str; 4] = ["api", "doc", "misc", "test"];
+/// How the names of Rust's programs and libraries begin. They may share their folders with any others.
+const RUST_NAMES: [&str; 6] = ["cargo", "clippy", "rust", "librust", "libstd-", "libLLVM"];
 const CARGO_HOME: &str = "/lockstep/cargo";
 
 /// A newer file would rule a kept boot out.
@@ -82,7 +84,14 @@ impl Toolchain<'_> {
         let root = ask(&mut command(&cargo.with_file_name("rustc"), self.folder, &["--print", "sysroot"]))?;
         let root = Path::new(root.trim_end());
         if !super::is_system(root) {
-            ["bin", "lib"].iter().try_for_each(|part| self.send(&root.join(part)))?;
+            let is_rusts = |name: &str| RUST_NAMES.iter().any(|start| name.starts_with(start));
+            let own = || ["bin", "lib"].iter().flat_map(|folder| named(root, folder, is_rusts)).collect();
+            // These files are too large to copy.
+            let parts: Vec<_> = self.parts_of_environment(root).unwrap_or_else(own);
+            let (files, rest): (Vec<_>, _) =
+                parts.into_iter().partition(|part| root.join(part).symlink_metadata().is_ok_and(|it| it.is_file()));
+            files.iter().try_for_each(|file| self.send(&root.join(file)))?;
+            self.send_parts(root, rest)?;
         }
         if self.folder.join("Cargo.toml").exists() {
             let own = self.own_folder("cargo")?;

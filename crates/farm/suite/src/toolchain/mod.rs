@@ -3,6 +3,7 @@
 //! A name on the shell's `PATH` leads to the same program in the member, or to one that fails and says which key would send it.
 
 mod compilers;
+mod prefix;
 mod python;
 
 use crate::{Supplier, cache::about, give, given, staging::Times};
@@ -139,6 +140,12 @@ impl Toolchain<'_> {
         given(self.member, path).is_some()
     }
 
+    /// Whether it is in a folder that is [sent](Self::send) as it is.
+    fn has_whole(&self, path: &Path) -> bool {
+        let mut above = self.member.files.iter().filter(|file| path.starts_with(&file.path));
+        above.any(|file| Path::new(&file.path).canonicalize().is_ok_and(|real| crate::is_from(file, &real)))
+    }
+
     /// `kind` and `docker` are written there once the member runs.
     fn is_clusters(&self, name: impl AsRef<Path>) -> bool {
         let name = name.as_ref();
@@ -148,6 +155,9 @@ impl Toolchain<'_> {
 
     /// Sends a folder as it is, with its files' times, which Python's byte code goes by.
     fn send(&mut self, path: &Path) -> io::Result<()> {
+        if self.member.files.iter().any(|file| *path == file.path) {
+            return Ok(());
+        }
         give(self.member, path, path.canonicalize().map_err(about(path.display()))?)
     }
 

@@ -68,9 +68,8 @@ impl DataFolder {
         }
         let marker = work.join(MARKER);
         mark(&marker)?;
-        if lockstep_modes::are_open_to_all() {
-            chmod(&work, Mode::RWXU)?;
-        }
+        // It holds every team's files and output.
+        chmod(&work, Mode::RWXU)?;
         // The warp log reserves its room with this. A disk that is only full may get better.
         if let Err(Errno::OPNOTSUPP | Errno::NOSYS) = fallocate(&lock, FallocateFlags::KEEP_SIZE, 0, 1) {
             return Err(refusal("its file system has no `fallocate`"));
@@ -115,6 +114,11 @@ fn keep_clusters(folder: &Path, left_records: bool) -> io::Result<Vec<ClusterId>
         }
     }
     Ok(kept)
+}
+
+/// Whether an agent keeps its work in this data folder.
+pub fn is_data_folder(data: &Path) -> bool {
+    data.join("work").join(MARKER).exists()
 }
 
 /// Blocks until the agent that has this data folder has stored the base runs that it has begun to, or has died.

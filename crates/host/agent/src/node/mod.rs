@@ -31,7 +31,7 @@ mod trunks;
 mod uploads;
 mod ways;
 
-pub use data::await_saves;
+pub use data::{await_saves, is_data_folder};
 
 use crate::{
     Host, HostConfig,

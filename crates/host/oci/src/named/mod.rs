@@ -36,13 +36,15 @@ pub struct Images {
     listed: Option<Vec<folder::Image>>,
     cache: Cache,
     found: HashMap<String, Found>,
+    /// Those that the present episode builds. One whose build has not run has nothing.
+    built: HashMap<String, Option<Found>>,
 }
 
 struct Cache(PathBuf);
 
 impl Images {
     pub fn new(folder: Option<PathBuf>, cache: PathBuf) -> Self {
-        Self { folder, listed: None, cache: Cache(cache), found: HashMap::new() }
+        Self { folder, listed: None, cache: Cache(cache), found: HashMap::new(), built: HashMap::new() }
     }
 
     /// Gives each member that only names its image the image itself, and puts the digest of what was found in that name.
@@ -53,7 +55,8 @@ impl Images {
             let member = episode.members[index].machine_mut(steps);
             let (None, Some(name)) = (&member.image, &mut member.image_name) else { continue };
             let found = self.find_once(name, built.contains(name), &tell).await;
-            let Found { path, digest } = found.map_err(about(format_args!("the image `{name}` of {}", member.name)))?;
+            let found = found.map_err(about(format_args!("the image `{name}` of {}", member.name)))?;
+            let Some(Found { path, digest }) = found else { continue };
             name.truncate(name.find('@').unwrap_or(name.len()));
             name.extend(digest.map(|digest| format!("@{digest}")));
             member.image = Some(Source::Local(path));
@@ -62,17 +65,24 @@ impl Images {
     }
 
     /// A root folder, or else an archive of `manifest.json`, `config.json` and the layers, in that order.
-    pub async fn path_of(&mut self, name: &str, tell: impl Fn(&str)) -> io::Result<PathBuf> {
+    /// There is none for an image that is yet to be built.
+    pub async fn path_of(&mut self, name: &str, tell: impl Fn(&str)) -> io::Result<Option<PathBuf>> {
         let found = self.find_once(name, false, tell).await;
-        Ok(found.map_err(about(format_args!("the image `{name}`")))?.path)
+        Ok(found.map_err(about(format_args!("the image `{name}`")))?.map(|found| found.path))
     }
 
-    /// From now on the name stands for the image that has it in this folder of archives, whatever others have.
+    /// The next episode builds the images of these names, so nobody else is asked for them.
+    pub fn expect_builds(&mut self, names: &[String]) -> io::Result<()> {
+        self.built = names.iter().map(|name| Ok((parse(name)?.whole(), None))).collect::<io::Result<_>>()?;
+        Ok(())
+    }
+
+    /// For the present episode, the name stands for the image that has it in this folder of archives.
     pub fn take_from(&mut self, name: &str, folder: &Path) -> io::Result<()> {
         let found = folder::find(&folder::list(folder, &self.cache)?, name, &parse(name)?, &self.cache);
         let lacking = || invalid(format!("it is not in {}", folder.display()));
         let found = found.and_then(|it| it.ok_or_else(lacking)).map_err(about(format_args!("the image `{name}`")))?;
-        self.found.insert(parse(name)?.whole(), found);
+        self.built.insert(parse(name)?.whole(), Some(found));
         Ok(())
     }
 
@@ -95,13 +105,15 @@ impl Images {
         Ok(Some(path))
     }
 
-    async fn find_once(&mut self, name: &str, is_built: bool, tell: impl Fn(&str)) -> io::Result<Found> {
+    async fn find_once(&mut self, name: &str, is_built: bool, tell: impl Fn(&str)) -> io::Result<Option<Found>> {
         let whole = parse(name)?.whole();
-        if !self.found.contains_key(&whole) {
+        if let Some(built) = self.built.get(&whole) {
+            return Ok(built.clone());
+        } else if !self.found.contains_key(&whole) {
             let found = self.find(name, is_built, tell).await?;
             self.found.insert(whole.clone(), found);
         }
-        Ok(self.found[&whole].clone())
+        Ok(Some(self.found[&whole].clone()))
     }
 
     async fn find(&mut self, name: &str, is_built: bool, tell: impl Fn(&str)) -> io::Result<Found> {
