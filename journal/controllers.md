@@ -23,7 +23,7 @@ needs no etcd lease or watch, so the store's interface is a range read and a gua
 70 lines. The price is that nothing starts for about 4 s after a leader dies. Running clusters do not notice.
 
 Agents act on a placement before it is durable, since a later leader removes whatever the store does not know of. Only
-callers wait for the commit.
+callers wait for the commit. That hid failures, so batches [now wait too](failures-stand.md).
 
 The object store has no such guard, and a deposed leader can still write there. So a report's name has its leader's term
 in it, and the verdict names the term.

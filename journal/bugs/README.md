@@ -248,6 +248,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [ctrl-c-as-a-search-ends-loses-all-its-findings](ctrl-c-as-a-search-ends-loses-all-its-findings.md) | An interrupt as a search ended lost all its findings | searches | loss | fixed |
 | [search-discards-a-no-verdict-run-that-it-keeps](search-discards-a-no-verdict-run-that-it-keeps.md) | A search discarded a run with no verdict that it meant to keep | searches | loss | fixed |
 | [search-overwrites-anothers-summary](search-overwrites-anothers-summary.md) | A search overwrote another episode's `search.json` | searches | loss | fixed |
 | [search-passes-while-its-hosts-are-drained](search-passes-while-its-hosts-are-drained.md) | A search passed while its hosts were drained | searches | false pass | fixed |
@@ -322,6 +323,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [why-counts-an-unchecked-fork-as-a-pass](why-counts-an-unchecked-fork-as-a-pass.md) | `why` counted a fork whose checks were not made as one that did not fail | searches | wrong answer | fixed |
 | [why-examines-the-muted-test-and-not-the-finding](why-examines-the-muted-test-and-not-the-finding.md) | `why` examined a muted test, and not the finding | searches | wrong answer | fixed |
 | [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | searches | wrong answer | fixed |
+| [collect-of-an-ended-search-waits-for-a-host](collect-of-an-ended-search-waits-for-a-host.md) | `collect` of an ended search waited for a host | searches | hang | fixed |
 | [search-awaiting-output-blocks-submissions](search-awaiting-output-blocks-submissions.md) | A search that waited for a run's output could block every submission | searches | hang | fixed |
 | [shrinking-many-faults-exhausts-the-controller](shrinking-many-faults-exhausts-the-controller.md) | Shrinking 2,000 faults exhausted the controller | searches | hang | fixed |
 | [edge-is-lost-at-a-turns-end](edge-is-lost-at-a-turns-end.md) | An edge was lost at a turn's end | searches | lesser | fixed |
@@ -1364,6 +1366,14 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [removed-trunk-boots-again-after-a-change-of-leader](removed-trunk-boots-again-after-a-change-of-leader.md) | A removed trunk booted again after a change of leader | leaders | loss | fixed |
 | [second-agent-of-one-name-takes-over-at-restart](second-agent-of-one-name-takes-over-at-restart.md) | A second agent of one name took over at a change of leader | leaders | loss | fixed |
 | [status-in-a-cut-from-the-only-host-fails-its-clusters](status-in-a-cut-from-the-only-host-fails-its-clusters.md) | A `status` during a cut from the only host fails callers' clusters | leaders | loss | fixed |
+| [batch-with-a-failure-exits-3-and-ci-retries-it](batch-with-a-failure-exits-3-and-ci-retries-it.md) | A batch with a failure exited with 3, on which CI runs it again | leaders | false pass | fixed |
+| [failure-in-evidence-is-dropped-when-its-host-is-closed](failure-in-evidence-is-dropped-when-its-host-is-closed.md) | A failure was dropped when its host was closed for a file that it never used | leaders | false pass | fixed |
+| [finished-failure-becomes-a-pass-when-its-hosts-disk-stalls](finished-failure-becomes-a-pass-when-its-hosts-disk-stalls.md) | A finished failure became a pass when its host's disk stalled | leaders | false pass | fixed |
+| [failures-in-a-store-outage-run-again-unreported](failures-in-a-store-outage-run-again-unreported.md) | Failures in an outage of the store ran again unreported | leaders | false pass | fixed |
+| [spread-failure-that-the-leader-has-heard-becomes-a-pass](spread-failure-that-the-leader-has-heard-becomes-a-pass.md) | A spread failure that the leader had heard became a pass | leaders | false pass | fixed |
+| [failure-with-no-room-for-its-results-runs-again-and-passes](failure-with-no-room-for-its-results-runs-again-and-passes.md) | A failure whose results its host had no room for ran again and passed | leaders | false pass | fixed |
+| [failure-whose-results-lack-room-is-rerun-and-passes](failure-whose-results-lack-room-is-rerun-and-passes.md) | A failure whose results the store had no room for ran again and passed | leaders | false pass | fixed |
+| [failure-is-forgotten-if-its-host-dies-in-the-upload](failure-is-forgotten-if-its-host-dies-in-the-upload.md) | A failure was forgotten if its host died in the upload | leaders | false pass | fixed |
 | [branch-is-forked-late-after-a-change-of-leader](branch-is-forked-late-after-a-change-of-leader.md) | After a change of leader, a branch was forked later than its time, and passed | leaders | false pass | fixed |
 | [failed-set-up-passes-after-a-change-of-leader](failed-set-up-passes-after-a-change-of-leader.md) | A failed set-up passed after a change of leader | leaders | false pass | fixed |
 | [failure-lost-while-its-evidence-is-collected](failure-lost-while-its-evidence-is-collected.md) | A failure that was lost while its evidence was collected ran again, and passed | leaders | false pass | fixed |
@@ -1452,6 +1462,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [slow-link-between-two-hosts-loses-a-moving-cluster](slow-link-between-two-hosts-loses-a-moving-cluster.md) | A slow link between two hosts lost a moving cluster | moves | loss | fixed |
 | [drain-sends-a-fork-to-a-host-that-is-too-small](drain-sends-a-fork-to-a-host-that-is-too-small.md) | A drain sent a fork to a host that was too small | moves | loss | fixed |
 | [drain-of-forks-kills-the-new-hosts-agent](drain-of-forks-kills-the-new-hosts-agent.md) | Forks that were drained together killed their new host's agent | moves | loss | fixed |
+| [moved-cluster-loses-its-output-when-the-farm-stops](moved-cluster-loses-its-output-when-the-farm-stops.md) | A cluster that had moved lost its output when the farm stopped | moves | loss | fixed |
+| [live-clusters-verdict-is-lost-when-the-farm-stops](live-clusters-verdict-is-lost-when-the-farm-stops.md) | A live cluster's verdict was lost when the farm stopped | moves | loss | fixed |
+| [ephemeral-agent-with-no-leader-loses-a-clusters-results](ephemeral-agent-with-no-leader-loses-a-clusters-results.md) | An ephemeral agent with no leader lost a cluster's results | moves | loss | fixed |
 | [agent-that-is-stopped-alone-loses-large-results](agent-that-is-stopped-alone-loses-large-results.md) | An agent that was stopped alone lost a caller's output with its large results | moves | loss | fixed |
 | [cluster-of-start-until-cannot-move](cluster-of-start-until-cannot-move.md) | A cluster of `start --until` could not move before that time | moves | loss | fixed |
 | [cluster-that-moves-back-loses-its-files](cluster-that-moves-back-loses-its-files.md) | A cluster that moved back lost its files | moves | loss | fixed |

@@ -5,4 +5,4 @@
 - **Cause:** For up to two minutes only the agent knew of the verdict, and the leader saw a running cluster that would not move. Only failures spend that time, so the loss favoured passes.
 - **Fix:** The agent reports the failure with its load before the commands start. A drain's deadline then ends only the collection. An attempt that is lost all the same is marked, and a later pass is `incomplete`.
 - **Test:** `evidence_and_faults.rs`.
-- **Cost:** One more write to the store for each such failure. The first fix kept the news only in the leader's memory, so it was still lost if the leader and the host died together. A failure with no `on_failure` is still unknown to the leader until its output has been handed in.
+- **Cost:** One more write to the store for each such failure. The first fix kept the news only in the leader's memory, so it was still lost if the leader and the host died together. A failure with no `on_failure` stayed unknown to the leader until its hand-in, up to [a later change](../failures-stand.md).

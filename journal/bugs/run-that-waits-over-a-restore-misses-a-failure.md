@@ -6,6 +6,6 @@
 - **Fix:** The client gives each episode's verdict once. One that comes twice shows the new numbers, and it then reads from 0 again. A whole batch has one verdict for each episode, so any that is missed makes another come twice.
   If the batch is not whole, the count is short, and the command says so.
 - **Considered:** Comparing the last verdict at each new connection misses a change among earlier ones. Reading from 0 after every break might never finish on a bad link.
-- **Left:** An episode that ran twice counts with the verdict that the command heard first, and the farm keeps the second.
+- **Left:** An episode that ran twice counts with the verdict that the command heard first, and the farm keeps the second. The command exits with 1 if either is a failure.
 - **Test:** `late_requests::a_reader_misses_no_verdict_that_a_restore_has_numbered_anew`.
 - **Cost:** Under 100 bytes of the client's memory for each verdict, by the types' sizes.

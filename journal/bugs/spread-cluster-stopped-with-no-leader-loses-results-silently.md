@@ -4,5 +4,5 @@
 - **How it showed:** With the controller gone, the agent of the second part was stopped first. The collected folder had all output, no `results` and no notice, though the manual promised both output and `results`.
 - **Cause:** Only the first part can end a cluster in order. Any other is removed after 5 s, which collects nothing.
 - **Fix:** The promise is narrowed. The manual gives the order that keeps `results`, and in any other the report has a notice.
-- **Test:** `a_spread_cluster_that_is_stopped_with_no_leader_keeps_its_results_or_says_so`.
+- **Test:** `a_spread_cluster_that_is_stopped_with_no_leader_keeps_the_results_of_each_living_shard`.
 - **Cost:** None.

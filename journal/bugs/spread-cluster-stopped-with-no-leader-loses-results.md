@@ -4,5 +4,5 @@
 - **How it showed:** With no controller, the `results` were lost unless the agent of the first member was stopped first.
 - **Cause:** An agent asked for an orderly end only if it had the cluster's first part. The belief that no other part can ask for one was wrong: any part can request a stop.
 - **Fix:** Whichever agent is stopped asks for the end. Nine orders of stopping three agents kept all results, with files of up to 30 MB, in one run each.
-- **Left:** If one of the cluster's agents is dead, no orderly end is possible. The report then has the notice.
-- **Test:** `a_spread_cluster_that_is_stopped_with_no_leader_keeps_its_results_or_says_so`.
+- **Later:** If one of the cluster's agents was dead, all `results` were still lost. Each shard of a client's cluster now collects its own as it loses a peer.
+- **Test:** `a_spread_cluster_that_is_stopped_with_no_leader_keeps_the_results_of_each_living_shard`.

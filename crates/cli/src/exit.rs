@@ -11,7 +11,7 @@ use std::{
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
-/// An exit code. Of several episodes' codes, the highest stands.
+/// An exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Exit(pub u8);
 
@@ -27,6 +27,12 @@ impl Exit {
 
     pub fn because(self, message: impl Display) -> Failure {
         Failure { exit: self, message: message.to_string(), kind: None }
+    }
+
+    /// CI may run a job again that exits with 3, which would hide a failure. So one that was seen outranks that.
+    pub fn after(has_failure: bool, ended: Result<Self>) -> Result<Self> {
+        let outranked = |exit| if has_failure && exit == Self::SERVICE { Self::FAILED } else { exit };
+        ended.map(outranked).map_err(|failure| Failure { exit: outranked(failure.exit), ..failure })
     }
 
     pub fn of_batch(BatchConclusion { result, reason }: &BatchConclusion, by: Option<Canceller>) -> Result<Self> {

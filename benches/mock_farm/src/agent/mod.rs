@@ -151,7 +151,13 @@ impl State {
         let standings = self.parts.iter().map(|(id, part)| (*id, part.standing));
         let moved = standings.filter(|(_, standing)| *standing != <_>::default()).collect();
         self.outbox = Some(outbox);
-        self.tell(ToController::Hello { agent: agent.clone().into(), load: self.load(true), parts, moved });
+        self.tell(ToController::Hello {
+            agent: agent.clone().into(),
+            load: self.load(true),
+            parts,
+            moved,
+            failed: Vec::new(),
+        });
     }
 }
 

@@ -21,7 +21,7 @@ use lockstep_api::{Batch, ClusterId, ErrorKind, FailureGroup, Outcome, Report, V
 use lockstep_client::Client;
 use lockstep_episode::Episode;
 use lockstep_suite::forks::{self, Test};
-use std::{collections::HashSet, pin::pin, time::Duration};
+use std::{cell::Cell, collections::HashSet, pin::pin, time::Duration};
 use tokio::sync::Notify;
 
 /// Enough to hide a distant farm's round trips.
@@ -54,6 +54,8 @@ struct Tally<'a> {
     summary: Summary,
     cases: &'a mut Cases,
     heard: HashSet<Slot>,
+    /// A verdict that was read is a failure, whether or not it could be saved.
+    has_failure: &'a Cell<bool>,
 }
 
 struct Saved {
@@ -89,7 +91,8 @@ impl Collection<'_> {
         cases: &mut Cases,
         interrupt: &mut Interrupt,
     ) -> Result<Exit> {
-        let mut tally = Tally { summary: Summary::new(printer, self.batch.episodes), cases, heard: HashSet::new() };
+        let (summary, has_failure) = (Summary::new(printer, self.batch.episodes), &Cell::new(false));
+        let mut tally = Tally { summary, cases, heard: HashSet::new(), has_failure };
         let collected = {
             let stop = Notify::new();
             let mut collecting = pin!(self.collect_until(&stop, printer, &mut tally));
@@ -113,7 +116,8 @@ impl Collection<'_> {
         let advised = tally.summary.advise_on_boots(self.episodes);
         let printed =
             advised.and(tally.summary.finish(&self.destination.out, &history.unwrap_or_default(), page.as_deref()));
-        ended.and_then(|batch| printed.and_then(|()| tally.summary.exit_of_batch(&batch)))
+        let has_failure = has_failure.get() || ended.as_ref().unwrap_or(&self.batch).failures() > 0;
+        Exit::after(has_failure, ended.and_then(|batch| printed.and_then(|()| tally.summary.exit_of_batch(&batch))))
     }
 
     /// A restore may have set the batch running again since its last verdict was read.
@@ -165,7 +169,9 @@ impl Collection<'_> {
     /// also ends a `tee`, and either may show before its signal does.
     async fn collect(&self, tally: &mut Tally<'_>, stop: &Notify) -> Result<()> {
         let progress = Progress::follow(self.client, &self.batch);
-        let verdicts = self.client.verdicts(&self.batch.id, self.follow);
+        let has_failure = tally.has_failure;
+        let note = |verdict: &Verdict| has_failure.set(has_failure.get() || verdict.report.outcome.is_failure());
+        let verdicts = self.client.verdicts(&self.batch.id, self.follow).inspect_ok(note);
         let saver = Saver::new(self.client, self.destination, self.batch.episodes, self.batch.keep_warps);
         let plans = WholePlans::new(self.client, Some(&self.batch));
         let tests = Vec::from_iter(self.episodes.iter().map(forks::tests_of_branches));
@@ -258,15 +264,18 @@ pub async fn one(
     let (warps, plans) =
         (batch.as_ref().is_some_and(|batch| batch.keep_warps), WholePlans::new(client, batch.as_ref()));
     let ended = Ended { name, cluster, report, place: Place { index: None, episode: None, branch } };
-    let (finished, damage) = ended.save(&Saver::new(client, destination, 1, warps), &plans, false).await?;
-    let mut summary = Summary::new(printer, 1);
-    if let Some(finished) = finished {
-        cases.add(&finished)?;
-        summary.add(&finished)?;
-    }
-    damage.map_or(Ok(()), |why| summary.add_damaged(&why))?;
-    summary.finish(&destination.out, &[], None)?;
-    summary.unless_refused(outcome.into())
+    let save = async {
+        let (finished, damage) = ended.save(&Saver::new(client, destination, 1, warps), &plans, false).await?;
+        let mut summary = Summary::new(printer, 1);
+        if let Some(finished) = finished {
+            cases.add(&finished)?;
+            summary.add(&finished)?;
+        }
+        damage.map_or(Ok(()), |why| summary.add_damaged(&why))?;
+        summary.finish(&destination.out, &[], None)?;
+        summary.unless_refused(outcome.into())
+    };
+    Exit::after(outcome.is_failure(), save.await)
 }
 
 impl Saved {

@@ -70,7 +70,7 @@ impl<'a> Saver<'a> {
         }
         let mut lack = if let Some(Lack::Lost(why)) = lack { Some(why) } else { None };
         let was_cut_short = report.outcome == Outcome::ClusterFailed
-            || report.outcome == Outcome::Incomplete && (lost_members > 0 || report.warps == 0);
+            || !report.outcome.is_clean() && (lost_members > 0 || report.warps == 0);
         if self.warps {
             match self.fetch_warps(cluster, draft.path()).await {
                 // Its log went with its host, or it never started.

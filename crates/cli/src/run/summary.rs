@@ -406,8 +406,7 @@ impl Summary {
                 batch.id
             )));
         }
-        // Of several episodes' codes the highest stands, so a lost one outranks a failed one.
-        self.unless_refused(if saved.cluster_failed > 0 { Exit::SERVICE } else { exit })
+        self.unless_refused(exit)
     }
 
     pub fn unless_refused(&self, exit: Exit) -> Result<Exit> {

@@ -125,3 +125,30 @@ fn results_that_a_notice_is_too_short_for_do_not_take_the_output_with_them() {
     assert!(!nodes.path(report["folder"].as_str().unwrap()).join("results").exists());
     assert!(report["notices"].to_string().contains("its `results` are left out"), "{report}");
 }
+
+#[test]
+fn a_short_notice_with_no_leader_costs_no_verdict_and_no_files_of_a_cluster_that_has_moved() {
+    let mut nodes = Nodes::new(1);
+    let (controller, _first) = (nodes.controller(0, &["--data", "data"]), nodes.machine("a", 1));
+    let moved = nodes.write("e.toml", WRITER).lockstep(&["start", "e.toml", "--until", "1m"]).ok();
+    nodes.set_env("LOCKSTEP_NOTICE", "8s");
+    nodes.set_env("LOCKSTEP_MOVE_STEPS", ".");
+    let mut agent = nodes.machine("b", 2);
+    nodes.lockstep(&["drain", "a", "--wait"]).ok();
+    let stayed = nodes.write("output", "").lockstep(&["start", "e.toml", "--until", "1m"]).ok();
+    let passed = nodes.start(&napper("passes", 0.1, 0));
+    eventually("it has ended", || (nodes.read("output") == "reached").then_some(()));
+    drop(controller);
+    agent.signal(Signal::TERM);
+    assert!(agent.0.wait().unwrap().success());
+
+    nodes.shell("rm output");
+    nodes.set_env("LOCKSTEP_NOTICE", "0s");
+    let _farm = (nodes.controller(0, &["--data", "data"]), nodes.machine("b", 2));
+    assert_eq!(nodes.lockstep(&["collect", &passed, "--out", "passed", "--json"]).json()["outcome"], "pass");
+    for id in [moved, stayed] {
+        let report = nodes.lockstep(&["collect", &id, "--out", &id, "--json"]).exits(3);
+        let report: Value = serde_json::from_str(&report.stdout).unwrap();
+        assert_eq!(nodes.read(&format!("{}/results/m/left", report["folder"].as_str().unwrap())), "kept\n");
+    }
+}

@@ -74,6 +74,7 @@ mod kept_trunks;
 mod kubernetes;
 mod lanes;
 mod large_clusters;
+mod late_mishaps;
 mod late_requests;
 mod ledger;
 mod library_loops;

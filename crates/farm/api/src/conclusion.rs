@@ -40,10 +40,14 @@ impl Batch {
         self.passed + self.untried + self.skipped + self.failed + self.timed_out + self.incomplete + self.cluster_failed
     }
 
+    pub fn failures(&self) -> u64 {
+        self.failed + self.timed_out
+    }
+
     /// For one that has ended, and is no search.
     pub fn conclude(&self) -> BatchConclusion {
         use BatchResult::*;
-        let (failed, verdicts) = (self.failed + self.timed_out, self.verdicts());
+        let (failed, verdicts) = (self.failures(), self.verdicts());
         let lacking = (verdicts < self.episodes)
             .then(|| format!("{} of {} episodes have no verdict", self.episodes - verdicts, self.episodes));
         match (self.cancelled_by, lacking) {
@@ -54,7 +58,7 @@ impl Batch {
             (None, Some(lacking)) if self.state == BatchState::Cancelled => {
                 Cancelled.because(format!("{lacking}: the batch was cancelled"))
             }
-            (None, Some(lacking)) => Undecided.because(lacking),
+            (None, Some(lacking)) => if failed > 0 { Failed } else { Undecided }.because(lacking),
             _ if failed > 0 => Failed.into(),
             _ if self.cluster_failed > 0 => Undecided.into(),
             _ if self.incomplete > 0 => Incomplete.into(),

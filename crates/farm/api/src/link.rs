@@ -12,6 +12,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lockstep_episode::{Branch, Episode, FaultLine, PrefixKey, SharedPoint};
+use lockstep_record::{Failure, Lookups};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     collections::HashMap,
@@ -56,8 +57,12 @@ pub enum ToController {
         parts: Vec<(ClusterId, PartState)>,
         /// Of those shards, the ones that a move has touched.
         moved: HashMap<ClusterId, Standing>,
+        /// Of those shards, the ones that have failed or timed out.
+        failed: Vec<(ClusterId, Failed)>,
     },
     Load(Load),
+    /// It comes before anything of the shard is collected or uploaded.
+    Failed(ClusterId, Box<Failed>),
     Changed {
         cluster: ClusterId,
         state: PartState,
@@ -71,6 +76,23 @@ pub enum ToController {
     Redialling,
     /// It has removed a fenced shard, since the store's record is not of that.
     Dropped(ClusterId),
+}
+
+/// What the leader needs to keep a shard's failure, if nothing more comes of that shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failed {
+    pub failure: Failure,
+    /// They show whether its host lacked a file.
+    pub lookups: Lookups,
+}
+
+impl Failed {
+    /// The news must not wait for a parcel, so it goes without lookups that would make it one.
+    pub fn new(mut failure: Failure, lookups: Lookups) -> Self {
+        failure.reason.truncate(failure.reason.floor_char_boundary(MAX_INLINE_BYTES / 16));
+        let fit = encoded_bytes(&lookups) <= MAX_INLINE_BYTES / 2;
+        Self { failure, lookups: if fit { lookups } else { Lookups::default() } }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -223,8 +245,6 @@ pub struct PartLoad {
     pub skipped_ns: u64,
     /// It should have been stopped by force by now, for a cancel or its limit of real time.
     pub is_overdue: bool,
-    /// It has failed or timed out, and its record waits for the evidence.
-    pub has_failed: bool,
 }
 
 /// The state of one host's shard of a cluster.
@@ -241,6 +261,8 @@ pub enum PartState {
     Left {
         /// That agent ended it in good order, so the files are whole.
         has_record: bool,
+        /// It had come to its verdict by then.
+        has_verdict: bool,
     },
 }
 

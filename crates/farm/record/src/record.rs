@@ -160,6 +160,10 @@ pub struct Record {
     /// It did not end when it was asked to, and was stopped by force. It has output, but no results or recording.
     #[serde(default)]
     pub forced: bool,
+    /// Files that its members ran from had been altered on their host, so no shard's failure says anything.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(ignore))]
+    pub spoiled: bool,
     /// Of one shard: how its ending depends on the exits on the others. Joining the shards settles that.
     #[serde(default)]
     #[cfg_attr(feature = "openapi", schema(ignore, value_type = Option<Object>))]
@@ -460,6 +464,7 @@ impl Record {
         self.crash_loop = self.crash_loop.or(other.crash_loop);
         self.first_unchecked = self.first_unchecked.into_iter().chain(other.first_unchecked).min();
         self.forced |= other.forced;
+        self.spoiled |= other.spoiled;
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();
         self.clock_ns = self.clock_ns.max(other.clock_ns);
         self.wall_ns = self.wall_ns.max(other.wall_ns);

@@ -86,12 +86,23 @@ mod present {
     /// With `LOCKSTEP_MOVE_STEPS=FOLDER`, a move or a hand-in waits at a step while a file there has its name, and says so
     /// in that file.
     pub async fn move_step(step: &str) {
-        let file = env::var_os("LOCKSTEP_MOVE_STEPS").map(|folder| std::path::Path::new(&folder).join(step));
-        let Some(file) = file.filter(|file| file.exists()) else { return };
-        let _ = std::fs::write(&file, "reached");
+        let Some(file) = held_step(step) else { return };
         while file.exists() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
+    }
+
+    /// The same for a shard's own thread, as it ends.
+    pub fn ending_step(step: &str) {
+        let Some(file) = held_step(step) else { return };
+        while file.exists() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn held_step(step: &str) -> Option<std::path::PathBuf> {
+        let file = std::path::Path::new(&env::var_os("LOCKSTEP_MOVE_STEPS")?).join(step);
+        file.exists().then(|| std::fs::write(&file, "reached")).map(|_| file)
     }
 
     /// The agent poses as a machine that is slower, by the factor in the file `LOCKSTEP_SLOWNESS_FILE`.
@@ -180,6 +191,8 @@ mod absent {
     }
 
     pub async fn move_step(_step: &str) {}
+
+    pub fn ending_step(_step: &str) {}
 
     pub fn link_delay() -> Duration {
         Duration::ZERO

@@ -14,15 +14,19 @@ use crate::{
         summary::{Finished, HAPPENINGS_SHOWN},
     },
 };
-use futures_util::TryStreamExt;
+use futures_util::{FutureExt, TryStreamExt};
 use itertools::Itertools;
-use lockstep_api::{ClusterId, ErrorKind, Finding, Goal, Report, SearchStatus, WholePlan};
+use lockstep_api::{BatchResult, ClusterId, ErrorKind, Finding, Goal, Report, SearchStatus, WholePlan};
 use lockstep_client::Client;
 use lockstep_episode::folder_name;
 use lockstep_packing::results;
 use lockstep_search::summary;
 use serde_json::{Value, json};
-use std::fs;
+use std::{cell::Cell, fs, pin::pin, time::Duration};
+use tokio_util::sync::CancellationToken;
+
+/// For how long a command that waits lets its replays wait on a farm with no host up.
+const HOSTS_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What a search writes beside its findings.
 pub const FILES: [&str; 2] = ["search.html", "search.json"];
@@ -50,8 +54,8 @@ struct Kept {
     notes: [String; 2],
     /// A run with no verdict may have been lost with its host.
     report: Result<Report, String>,
-    /// The one that has collected its evidence.
-    replay: Option<lockstep_api::Verdict>,
+    /// What the farm had lost of it, if it was saved ahead of its evidence.
+    lack: Option<String>,
 }
 
 /// What the names of a search's folders begin with, for failures and for branches with no verdict.
@@ -79,28 +83,37 @@ pub struct Findings<'a> {
 
 impl Findings<'_> {
     pub async fn run(self, printer: Printer, cases: &mut Cases, interrupt: &mut Interrupt) -> Result<Exit> {
-        let waited = interrupt.or(self.wait(printer)).await;
+        let mut waited = interrupt.or(self.wait(printer)).await;
         let interrupted = waited
             .as_ref()
             .is_err_and(|failure| failure.exit == Exit::INTERRUPTED || failure.kind == Some(ErrorKind::DiskFull));
-        if interrupted {
+        if !interrupted && waited.is_err() {
+            return waited.map(|()| Exit::SERVICE);
+        }
+        let (hurry, has_failure) = (&CancellationToken::new(), &Cell::new(false));
+        let begin_hurry = || {
+            hurry.cancel();
             self.client.stop_outlasting_store();
             printer.waiting("saving what has been found so far; interrupt again to leave at once");
-        }
-        let save = async {
-            if !interrupted && waited.is_err() {
-                return Ok(Ok(Exit::SERVICE));
-            }
+        };
+        interrupted.then(begin_hurry);
+        let mut save = pin!(async {
             if interrupted && self.cancels {
                 self.client.cancel(self.id).await?;
             }
-            self.save(printer, cases, !interrupted).await
-        };
-        let saved = interrupt.or(save).await;
-        match (waited, saved) {
+            self.save(printer, cases, hurry, has_failure).await
+        });
+        let mut saved = interrupt.or(&mut save).await;
+        // The first interrupt only skips the evidence, wherever it comes.
+        if !interrupted && saved.as_ref().is_err_and(|failure| failure.exit == Exit::INTERRUPTED) {
+            begin_hurry();
+            waited = std::mem::replace(&mut saved, interrupt.or(save).await).map(drop);
+        }
+        let ended = match (waited, saved) {
             (Ok(()), saved) => saved.and_then(|concluded| concluded),
             (Err(failure), saved) => Err(saved.err().into_iter().fold(failure, Failure::and)),
-        }
+        };
+        Exit::after(has_failure.get(), ended)
     }
 
     /// A search has no verdicts, so their stream only tells when it ends.
@@ -113,14 +126,18 @@ impl Findings<'_> {
     }
 
     /// Saves what was found. The inner result is what the search comes to.
-    async fn save(&self, printer: Printer, cases: &mut Cases, has_time: bool) -> Result<Result<Exit>> {
+    async fn save(
+        &self,
+        printer: Printer,
+        cases: &mut Cases,
+        hurry: &CancellationToken,
+        has_failure: &Cell<bool>,
+    ) -> Result<Result<Exit>> {
         let lockstep_api::Batch { state, cancelled_by, .. } = self.client.batch(self.id).await?;
         let status = self.client.search(self.id).await?;
+        has_failure.set(lockstep_search::conclude(&status, state).result == BatchResult::Failed);
         let (out, is_search) = (&self.destination.out, matches!(status.goal, Goal::All | Goal::First));
         let (mut runs, files) = (self.kept_runs(&status).await?, FILES);
-        if has_time {
-            self.replay_for_evidence(&mut runs, printer).await?;
-        }
         let is_earlier =
             |name: &str, folder: &ResultFolder| match runs.iter().find(|run| folder_name(&run.name) == name) {
                 Some(run) => !run.report.as_ref().is_ok_and(|report| is_saved(folder, report)),
@@ -135,6 +152,7 @@ impl Findings<'_> {
         let moved = earlier::set_aside(out, if is_search { &files } else { &[] }, false, is_earlier)?;
 
         let saver = Saver::new(self.client, self.destination, runs.len() as u64, false);
+        self.replay_for_evidence(&mut runs, &saver, printer, hurry).await?;
         let (mut drawn, mut folders, mut losses) = (Vec::new(), Vec::new(), Vec::new());
         for run in runs {
             let (finished, lack) = match self.save_one(&run, &saver).await? {
@@ -211,7 +229,7 @@ impl Findings<'_> {
             plan: finding.plan.clone(),
             notes: [harmless(&finding.failure.words()).into_owned(), summary::note(finding, status)],
             report: Err(String::new()),
-            replay: None,
+            lack: None,
         });
         let others = (1..).zip(&status.no_verdict).map(|(nth, kind)| Kept {
             name: format!("{undecided}{nth}"),
@@ -221,7 +239,7 @@ impl Findings<'_> {
             plan: None,
             notes: [String::new(), summary::note_of_no_verdict(kind)],
             report: Err(String::new()),
-            replay: None,
+            lack: None,
         });
         let mut runs = Vec::from_iter(failures.chain(others));
         for Kept { name, cluster, report, .. } in &mut runs {
@@ -234,8 +252,14 @@ impl Findings<'_> {
         Ok(runs)
     }
 
-    /// Replays the failures that have no folder yet, all at once. One that cannot be replayed goes without evidence.
-    async fn replay_for_evidence(&self, runs: &mut [Kept], printer: Printer) -> Result<()> {
+    /// Replays the failures that have no folder yet, all at once. Each gets its folder first, since its replay may never end.
+    async fn replay_for_evidence(
+        &self,
+        runs: &mut [Kept],
+        saver: &Saver<'_>,
+        printer: Printer,
+        hurry: &CancellationToken,
+    ) -> Result<()> {
         let mut wanted = Vec::new();
         for run in runs.iter_mut().filter(|run| run.is_failure) {
             let Ok(report) = &run.report else { continue };
@@ -243,15 +267,36 @@ impl Findings<'_> {
                 wanted.push(run);
             }
         }
-        if wanted.is_empty() || !evidence::is_collected(self.client, self.id).await {
+        if wanted.is_empty() || hurry.is_cancelled() || !evidence::is_collected(self.client, self.id).await {
             return Ok(());
         }
+        let mut saved = Vec::new();
+        for run in wanted {
+            if let Ok((finished, lack)) = self.save_one(run, saver).await? {
+                run.lack = lack;
+                saved.push((run, finished));
+            }
+        }
         printer.waiting("replaying each failure to collect its evidence");
-        let replay = async |run: &mut Kept| match evidence::replay(self.client, run.cluster, &run.name).await {
-            Ok(verdict) => run.replay = Some(verdict),
-            Err(why) => printer.notice(format_args!("{} has no evidence: {}", run.name, why.message)),
+        let patience = if self.follow { HOSTS_PATIENCE } else { Duration::ZERO };
+        let give_up = async {
+            tokio::select! {
+                () = hurry.cancelled() => "the command was interrupted",
+                () = evidence::lack_of_hosts(self.client, patience) => "the farm has no host up to replay it",
+            }
         };
-        futures_util::future::join_all(wanted.into_iter().map(replay)).await;
+        let give_up = give_up.shared();
+        let replay = async |(run, Finished { mut report, folder, .. }): (&mut Kept, Finished)| {
+            let added = async {
+                let replay = evidence::replay(self.client, run.cluster, &run.name, give_up.clone()).await?;
+                evidence::add(self.client, &replay, &folder, &mut report).await
+            };
+            match added.await {
+                Ok(()) => run.report = Ok(report),
+                Err(why) => printer.notice(format_args!("{} has no evidence: {}", run.name, why.message)),
+            }
+        };
+        futures_util::future::join_all(saved.into_iter().map(replay)).await;
         Ok(())
     }
 
@@ -269,25 +314,20 @@ impl Findings<'_> {
             Some(folder) => {
                 report.clues = folder.report().map(|saved| saved.clues).unwrap_or_default();
                 lost_members = folder.record().map_or(0, |(_, record)| inspect::lost_members(&report, &record).count());
-                folder.mark_as_finding(&run.finding).map(|()| (folder, None))?
+                folder.mark_as_finding(&run.finding).map(|()| (folder, run.lack.clone()))?
             }
             None => {
-                let mut fetched = match saver.fetch(*cluster, &mut report).await? {
+                let fetched = match saver.fetch(*cluster, &mut report).await? {
                     Ok(fetched) => fetched,
                     Err(error) => return Ok(Err(error.message)),
                 };
                 match results::read_episode(fetched.draft.path()) {
-                    Err(_) if !run.is_failure => {}
+                    Err(_) if !run.is_failure || report.not_replayable.is_some() => {}
                     episode => {
                         let members = &fetched.record.members;
                         let episode = episode?.named(name).with_draws(members.iter().map(|it| &it.draw_keys[..]));
                         fetched.draft.folder.write_episode(&episode)?;
                     }
-                }
-                if let Some(replay) = &run.replay
-                    && let Err(why) = evidence::add(self.client, replay, &mut fetched, &mut report).await
-                {
-                    report.host_notices.push(format!("the evidence of the failure is lacking: {}", why.message));
                 }
                 if run.is_failure {
                     fetched.draft.folder.write_plan(run.plan.clone())?;

@@ -111,7 +111,7 @@ impl Nodes {
 
     /// The agent `small`, with a disk of 48 MiB in namespaces that need no root. It runs as an ordinary user in them.
     pub fn agent_on_a_small_disk(&self) -> Running {
-        let script = "mkdir small && mount -t tmpfs -o size=48m none small && \
+        let script = "mkdir -p small && mount -t tmpfs -o size=48m none small && \
                   exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name small --data small";
         let running = spawn(self.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", script, BINARY]));
         self.await_host("small", "state", "up");

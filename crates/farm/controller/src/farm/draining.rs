@@ -111,7 +111,7 @@ impl Leader {
         let is_live = |cluster: &Cluster| cluster.loss.is_none() && cluster.parts.iter().all(Part::has_guests);
         for id in Vec::from_iter(farm.clusters.on(name).filter(|(_, cluster)| is_live(cluster)).map(|(id, _)| id)) {
             let Some(cluster) = farm.clusters.get(&id) else { continue };
-            if cluster.has_failed {
+            if cluster.failure.is_some() {
                 // That ends only the collection of its evidence.
                 farm.abort_parts(id);
                 continue;

@@ -86,7 +86,8 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket, seen: Option<Positio
                 .ok();
         }
     };
-    let Ok(Some(ToController::Hello { agent, load, parts, moved })) = tokio::time::timeout(link::SILENCE, next()).await
+    let Ok(Some(ToController::Hello { agent, load, parts, moved, failed })) =
+        tokio::time::timeout(link::SILENCE, next()).await
     else {
         return;
     };
@@ -99,6 +100,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket, seen: Option<Positio
     let (link, mut outbox) = Link::new(agent.name.clone(), leader.deposed.child_token());
     let desk = Desk::open(link.clone());
     link.send(ToAgent::Welcome { controller: *INCARNATION, link: desk.number });
+    Hosts::of(&leader).hear_failures(&agent.name, failed);
     if let Err(error) = Hosts::of(&leader).admit(&link, *agent, load, parts, &moved) {
         let _ = sink.send(Message::Binary(link::encode(&ToAgent::Refused(error.message)))).await;
         return;

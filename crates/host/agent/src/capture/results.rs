@@ -13,13 +13,16 @@ const MAX_BYTES: usize = 1 << 30;
 
 pub struct Results {
     folder: PathBuf,
-    /// The file that is being written, and its length so far.
-    open: Option<(File, PathBuf, usize)>,
+    /// The file that is being written unless it is left out, and its length so far.
+    open: Option<(Option<File>, PathBuf, usize)>,
     files: usize,
     bytes: usize,
     most_bytes: usize,
     /// Of the files' paths and contents.
     hasher: blake3::Hasher,
+    /// A file that the host cannot store is left out. The counts and the digest go on, so that a replay has the same.
+    may_leave_out: bool,
+    left_out: Option<io::Error>,
 }
 
 fn refusal(why: impl Into<String>) -> io::Error {
@@ -33,12 +36,30 @@ impl Results {
         matches!(error.kind(), InvalidInput | InvalidFilename | NotADirectory | IsADirectory | AlreadyExists)
     }
 
-    pub fn new(folder: PathBuf) -> Self {
-        Self::of_at_most(folder, MAX_BYTES)
+    pub fn new(folder: PathBuf, may_leave_out: bool) -> Self {
+        let mut results = Self::of_at_most(folder, MAX_BYTES);
+        results.may_leave_out = may_leave_out;
+        results
     }
 
     pub fn of_at_most(folder: PathBuf, most_bytes: usize) -> Self {
-        Self { folder, open: None, files: 0, bytes: 0, most_bytes, hasher: blake3::Hasher::new() }
+        let hasher = blake3::Hasher::new();
+        Self { folder, open: None, files: 0, bytes: 0, most_bytes, hasher, may_leave_out: false, left_out: None }
+    }
+
+    /// Why the first file since the last call was left out.
+    pub fn take_left_out(&mut self) -> Option<io::Error> {
+        self.left_out.take()
+    }
+
+    fn or_leave_out<T>(&mut self, done: io::Result<T>) -> io::Result<Option<T>> {
+        match done {
+            Err(error) if self.may_leave_out && !Self::is_guests_doing(&error) => {
+                self.left_out.get_or_insert(error);
+                Ok(None)
+            }
+            done => done.map(Some),
+        }
     }
 
     pub fn digest(&self) -> [u8; 16] {
@@ -60,27 +81,32 @@ impl Results {
         }
         let path = self.folder.join(relative);
         let made = fs::create_dir_all(path.parent().unwrap_or(&self.folder)).and_then(|()| File::create(&path));
-        let file = made.map_err(|error| io::Error::new(error.kind(), format!("{guest_path:?}: {error}")))?;
-        self.open = Some((file, path, 0));
+        let made = made.map_err(|error| io::Error::new(error.kind(), format!("{guest_path:?}: {error}")));
+        self.open = Some((self.or_leave_out(made)?, path, 0));
         Ok(())
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let (file, _, length) = self.open.as_mut().ok_or_else(|| refusal("the guest named no file"))?;
+        let (file, path, length) = self.open.as_mut().ok_or_else(|| refusal("the guest named no file"))?;
         *length += bytes.len();
         self.bytes += bytes.len();
         if self.bytes > self.most_bytes {
             return Err(refusal(format!("the files may take {} MiB", self.most_bytes >> 20)));
         }
         self.hasher.update(bytes);
-        file.write_all(bytes)
+        let written = file.as_mut().map_or(Ok(()), |file| file.write_all(bytes));
+        if written.is_err() {
+            *file = None;
+            fs::remove_file(path)?;
+        }
+        self.or_leave_out(written).map(drop)
     }
 
     /// Ends one path's files. If they broke off, the last one goes, so that no cut file passes for whole.
     pub fn end(&mut self, is_whole: bool) -> io::Result<()> {
-        let Some((_, path, length)) = self.open.take().filter(|_| !is_whole) else { return Ok(()) };
+        let Some((file, path, length)) = self.open.take().filter(|_| !is_whole) else { return Ok(()) };
         self.bytes -= length;
-        fs::remove_file(path)
+        file.map_or(Ok(()), |_| fs::remove_file(path))
     }
 }
 
@@ -98,7 +124,7 @@ mod tests {
     #[test]
     fn no_path_leads_outside_the_folder() {
         let outer = tempfile::tempdir().unwrap();
-        let mut results = Results::new(outer.path().join("inner"));
+        let mut results = Results::new(outer.path().join("inner"), false);
         for path in ["../x", "/a/../../x", "", "/", ".", "a/..", "a\0b"] {
             assert!(results.begin(path.as_bytes()).is_err() && results.write(b"x").is_err(), "{path:?}");
         }
@@ -111,7 +137,7 @@ mod tests {
     #[test]
     fn a_file_past_the_cap_is_left_out_and_takes_no_room_from_later_ones() {
         let folder = tempfile::tempdir().unwrap();
-        let mut results = Results::new(folder.path().to_owned());
+        let mut results = Results::new(folder.path().to_owned(), false);
         results.bytes = MAX_BYTES - 6;
         for (name, fits) in [("large", false), ("small", true)] {
             results.begin(name.as_bytes()).unwrap();

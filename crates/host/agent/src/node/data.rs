@@ -6,7 +6,7 @@ use rustix::{
     io::Errno,
 };
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -99,21 +99,25 @@ fn mark(marker: &Path) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Deletes all in a folder but the files of clusters that have had only one stay, and gives those clusters.
-/// If the last agent `left_records`, a cluster with none died with it, and counts for nothing.
+/// Deletes all in a folder but the files of clusters' last stays, and gives those clusters. If the last agent
+/// `left_records`, only a last stay has a record or a failure, and a cluster with neither died with it.
 fn keep_clusters(folder: &Path, left_records: bool) -> io::Result<Vec<ClusterId>> {
     let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     let repeated = HashSet::<_>::from_iter(paths.iter().filter(|it| it.extension().is_some()).map(|it| it.file_stem()));
-    let mut kept = Vec::new();
+    let is_last = |path: &Path| match left_records {
+        true => [super::left::RECORD_FILE, crate::part::FAILURE_FILE].iter().any(|name| path.join(name).exists()),
+        false => !repeated.contains(&path.file_stem()),
+    };
+    let mut kept = HashMap::new();
     for path in &paths {
-        match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
+        match path.file_stem().and_then(|name| name.to_str()?.parse().ok()) {
             _ if !path.is_dir() => fs::remove_file(path)?,
-            _ if left_records && !path.join(super::left::RECORD_FILE).exists() => fs::remove_dir_all(path)?,
-            Some(id) if !repeated.contains(&path.file_name()) => kept.push(id),
+            Some(id) if is_last(path) && !kept.contains_key(&id) => _ = kept.insert(id, path),
             _ => fs::remove_dir_all(path)?,
         }
     }
-    Ok(kept)
+    kept.values().try_for_each(|path| fs::rename(path, path.with_extension("")))?;
+    Ok(kept.into_keys().collect())
 }
 
 /// Whether an agent keeps its work in this data folder.

@@ -21,6 +21,13 @@ impl Node {
     /// With no leader or no other host, the whole farm is likely to be stopping, so only an ephemeral agent waits for one.
     /// Any other then has its deadline come at once, so that its clusters hand in what they have in the rest of the notice.
     pub async fn leave(&self, notice: Duration) {
+        self.wait_out(notice).await;
+        if self.state.lock().outbox.is_none() {
+            self.leave_records();
+        }
+    }
+
+    async fn wait_out(&self, notice: Duration) {
         let began = Instant::now();
         let patience = if self.agent.ephemeral { notice } else { PATIENCE_ALONE };
         let handing_in = HANDING_IN.min(notice / 4);
@@ -28,12 +35,14 @@ impl Node {
         let mut collects_until = Some(notice - handing_in * 2 / 5);
         // Nothing new can come without a link.
         while !self.is_empty_and_unlinked() {
-            if hopeful.elapsed() >= patience && !deadline.is_zero() {
-                let handing_in = if self.state.lock().outbox.is_some() { HANDING_IN } else { Duration::ZERO };
-                if handing_in.is_zero() {
-                    let _ = timeout(notice.saturating_sub(began.elapsed()), self.leave_callers_clusters()).await;
-                }
-                (deadline, end) = (Duration::ZERO, end.min(began.elapsed() + handing_in));
+            let (is_linked, is_hopeless) = (self.state.lock().outbox.is_some(), hopeful.elapsed() >= patience);
+            // No leader has ended them by the deadline, and the last call would collect nothing.
+            if !is_linked && (is_hopeless || began.elapsed() >= notice - handing_in) {
+                let _ = timeout(notice.saturating_sub(began.elapsed()), self.end_callers_clusters()).await;
+                return tracing::warn!("the agent stops with no leader, and leaves its clusters' files to the next");
+            }
+            if is_hopeless && !deadline.is_zero() {
+                (deadline, end) = (Duration::ZERO, end.min(began.elapsed() + HANDING_IN));
             }
             if deadline.is_zero() && self.is_handing_in() {
                 end = notice.min(began.elapsed() + HANDING_IN);
@@ -52,7 +61,8 @@ impl Node {
             let deadline_ms = deadline.saturating_sub(began.elapsed()).as_millis() as u64;
             let leaving = Leaving { incarnation: self.agent.incarnation, deadline_ms };
             let answer = self.client.leave(&self.agent.name, leaving);
-            match timeout(left.min(SILENCE), answer).await {
+            let until_deadline = (notice - handing_in).checked_sub(began.elapsed());
+            match timeout(left.min(SILENCE).min(until_deadline.unwrap_or(left)), answer).await {
                 Ok(Ok(Progress::Empty)) => return,
                 Ok(Ok(Progress::NoOtherHost)) => {}
                 _ if self.state.lock().outbox.is_some() => hopeful = Instant::now(),

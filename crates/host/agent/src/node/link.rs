@@ -98,7 +98,8 @@ impl Node {
             state.outbox = Some(line.outbox.clone());
             let standings = state.parts.iter().map(|(id, held)| (*id, held.standing));
             let moved = standings.filter(|(_, standing)| *standing != <_>::default()).collect();
-            (ToController::Hello { agent: self.agent.clone().into(), load, parts, moved }, ended)
+            let failed = state.parts.iter().filter_map(|(id, held)| Some((*id, held.failed.clone()?))).collect();
+            (ToController::Hello { agent: self.agent.clone().into(), load, parts, moved, failed }, ended)
         };
         // These records may be many, so each waits until there is nothing else to say.
         let records = stream::iter(ended).filter_map(|cluster| {

@@ -67,7 +67,6 @@ impl Meter {
             warps: gauges.warps.load(Relaxed),
             skipped_ns: gauges.skipped_ns.load(Relaxed),
             is_overdue: part.is_overdue(),
-            has_failed: gauges.has_failed.load(Relaxed),
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, replay::Unfit};
 use futures_util::future::{BoxFuture, Shared, join};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, KeepPasses, Outcome, Record, Result, Team,
-    link::{Agent, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
+    link::{Agent, Failed, Keeping, LEAST_DISK_BYTES, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, PrefixKey, Programs, Source, Warp};
 use lockstep_record::Notice;
@@ -23,12 +23,17 @@ use std::{
     collections::HashMap,
     io,
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio_util::{bytes::Bytes, sync::DropGuard};
 
 const DEADLINE_CHECK_GAP: Duration = Duration::from_secs(1);
+/// The folders that a failure does without if the store has no room, in this order, each with its notice.
+const SPARED_BY_FAILURES: [(&str, &str); 2] = [
+    (lockstep_evidence::FOLDER, "the evidence of the failure is lacking: the farm had no room for it"),
+    (crate::part::RESULTS_FOLDER, "the `results` of the failure are lacking: the farm had no room for them"),
+];
 
 /// What a shard has in common with its forks.
 #[derive(Default)]
@@ -57,6 +62,8 @@ pub struct ForkLineage {
 pub struct Held {
     pub stay: Arc<Stay>,
     pub state: PartState,
+    /// Each leader is told of it.
+    pub failed: Option<Failed>,
     /// From its preparing until its launch.
     spec: Option<PartSpec>,
     pub ties: Ties,
@@ -91,6 +98,7 @@ impl Held {
         let (state, since) = (PartState::Preparing, Instant::now());
         Self {
             state,
+            failed: None,
             spec,
             ties,
             steps,
@@ -138,6 +146,15 @@ impl State {
         }
         if let Some(outbox) = &self.outbox {
             let _ = outbox.send(ToController::Changed { cluster, state });
+        }
+    }
+
+    /// If this host is lost from now on, or anything else befalls the shard, its episode still fails.
+    fn report_any_failure(&mut self, id: ClusterId) {
+        let Some(held) = self.parts.get_mut(&id).filter(|held| held.failed.is_none()) else { return };
+        held.failed = held.part.as_ref().and_then(Part::failed).cloned();
+        if let Some((outbox, failed)) = self.outbox.as_ref().zip(held.failed.clone()) {
+            let _ = outbox.send(ToController::Failed(id, Box::new(failed)));
         }
     }
 
@@ -402,7 +419,7 @@ impl Node {
         mut states: tokio::sync::watch::Receiver<crate::State>,
         lineage: Arc<ForkLineage>,
     ) {
-        let (mut overdue, mut has_told_of_failure) = (None, false);
+        let mut overdue = None;
         let mut record = loop {
             let now = match &*states.borrow_and_update() {
                 crate::State::Running => PartState::Running,
@@ -416,12 +433,7 @@ impl Node {
                 }
                 self.state.lock().report(id, now);
             }
-            // If this host is lost now, no later attempt may pass for the episode's verdict.
-            let has_failed = || self.part(id).is_ok_and(|(part, _)| part.gauges().has_failed.load(Relaxed));
-            if !has_told_of_failure && has_failed() {
-                has_told_of_failure = true;
-                self.report_load();
-            }
+            self.state.lock().report_any_failure(id);
             let Ok(changed) = tokio::time::timeout(DEADLINE_CHECK_GAP, states.changed()).await else {
                 overdue = overdue.or_else(|| self.part(id).ok()?.0.stop_if_overdue());
                 continue;
@@ -431,6 +443,7 @@ impl Node {
                 break Box::new(Record::failed(Cause::Broken, reason));
             }
         };
+        self.state.lock().report_any_failure(id);
         if record.outcome.is_some_and(Outcome::is_clean) {
             let state = &mut *self.state.lock();
             state.passed_ns = state.passed_ns.max(record.clock_ns);
@@ -478,11 +491,13 @@ impl Node {
         for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {
             let mut handed_in = self.hand_in(id, lineage.part, kind).await;
             let lacks_room = |error: &Error| matches!(error.kind, ErrorKind::DiskFull | ErrorKind::StoreFull);
-            if kind == Upload::Output && handed_in.as_ref().is_err_and(lacks_room) && self.drop_evidence(id).await {
-                let text = "the evidence of the failure is lacking: the farm had no room for it".to_owned();
-                let notice = Notice { at_ns: record.clock_ns, text };
-                record.members.iter_mut().take(1).for_each(|member| member.notices.push(notice.clone()));
-                handed_in = self.hand_in(id, lineage.part, kind).await;
+            let may_do_without = kind == Upload::Output && record.outcome.is_some_and(Outcome::is_failure);
+            for (folder, text) in SPARED_BY_FAILURES.into_iter().filter(|_| may_do_without) {
+                if handed_in.as_ref().is_err_and(lacks_room) && self.drop_folder(id, folder).await {
+                    let notice = Notice { at_ns: record.clock_ns, text: text.to_owned() };
+                    record.members.iter_mut().take(1).for_each(|member| member.notices.push(notice.clone()));
+                    handed_in = self.hand_in(id, lineage.part, kind).await;
+                }
             }
             let Err(error) = handed_in else { continue };
             let lost = format!("host {} could not hand in the {}: {error}", self.agent.name, kind.as_str());
@@ -510,10 +525,10 @@ impl Node {
         self.state.lock().report(id, PartState::Ended(record, None));
     }
 
-    /// Says whether the shard had any.
-    async fn drop_evidence(&self, id: ClusterId) -> bool {
+    /// Says whether the shard had it.
+    async fn drop_folder(&self, id: ClusterId, name: &str) -> bool {
         let Ok(stay) = self.stay(id) else { return false };
-        tokio::fs::remove_dir_all(stay.folder.join(lockstep_evidence::FOLDER)).await.is_ok()
+        tokio::fs::remove_dir_all(stay.folder.join(name)).await.is_ok()
     }
 
     async fn blame_full_disk(&self, id: ClusterId) -> Cause {

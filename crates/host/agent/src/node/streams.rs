@@ -279,7 +279,7 @@ fn output_pieces(folder: PathBuf, kept: KeepPasses, has_results: bool) -> io::Re
     }
     let is_kept = move |name: &Path| match name.to_str() {
         Some("") => true,
-        Some(WARPS_FOLDER | super::left::RECORD_FILE) => false,
+        Some(WARPS_FOLDER | super::left::RECORD_FILE | crate::part::FAILURE_FILE) => false,
         Some(crate::part::RESULTS_FOLDER) if !has_results => false,
         _ if is_draft(name) => false,
         Some(recording::FOLDER | EPISODE_FILE) => kept == KeepPasses::All,

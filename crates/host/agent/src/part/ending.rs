@@ -5,14 +5,15 @@ use super::{
     books::Farewell,
     callers::Release,
     deadline::Deadline,
-    evidence::{Inquiry, needs_evidence},
+    evidence::Inquiry,
+    failing,
     fork::Fork,
     handle::{ChannelAct, PartEndpoint, Request},
 };
 use crate::{Answer, ChannelEvent, ChannelTarget, Command, State, capture::Results};
-use lockstep_record::{Outcome, Record, hang, signs};
+use lockstep_record::{Cause, Outcome, Record, hang, signs};
 use lockstep_world::Ending;
-use std::sync::atomic::Ordering;
+use std::{io, sync::atomic::Ordering};
 
 /// A kernel that takes this many turns in a row to read files without a word is stuck.
 const MAX_SILENT_TURNS: u32 = 1000;
@@ -24,18 +25,31 @@ impl PartRunner {
         let _ = turns.seating.urgency.relax();
         // A line that only the end cuts short is no fault of its writer.
         let first_unchecked = books.world.first_unchecked(books.now_ns());
-        let mut inquiry = None;
+        let (mut inquiry, mut spoiled) = (None, false);
         if ending.outcome != Outcome::ClusterFailed {
             // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.
             let _ = peering.send(&mut books.barrier);
+            // Another shard's failure may rest on this one's files.
+            let checked = if books.world.plan.is_spread() { turns.check_files() } else { Ok(()) };
+            let settled = books.world.settle(ending.clone());
+            if let Err(error) = checked.and_then(|()| failing::tell(books, turns, endpoint, settled)) {
+                (ending, spoiled) = (error.into(), true);
+            }
+        }
+        if ending.outcome != Outcome::ClusterFailed {
             let source = Fork { host, books, turns, cancelled: &endpoint.mailbox.removed };
             let finished = Inquiry::fork(source, &ending, &endpoint.mailbox).and_then(|forked| {
                 inquiry = forked;
-                wind_down(books, turns, &endpoint.mailbox.deadline)?;
+                crate::hooks::ending_step("results");
+                wind_down(books, turns, &endpoint.mailbox.deadline, endpoint.mailbox.failed.get().is_some())?;
                 turns.check_files()?;
+                // A member's last words can fail a run too.
+                failing::tell(books, turns, endpoint, books.world.settle(ending.clone()))?;
                 books.recorder.finish(&books.world, &books.output.folder, books.barrier.now_ns(), &ending)
             });
             ending = finished.err().unwrap_or(ending);
+        } else if ending.cause == Some(Cause::LostPeer) && books.world.plan.steered {
+            salvage(books, turns, &endpoint.mailbox.deadline);
         }
         let pending = books.world.pending(&ending);
         let is_at_limit = ending.outcome == Outcome::Timeout;
@@ -72,7 +86,7 @@ impl PartRunner {
         {
             ending = error.into();
         }
-        record.first_unchecked = first_unchecked;
+        (record.first_unchecked, record.spoiled) = (first_unchecked, spoiled);
         record.lookups = books.recorder.lookups();
         record.unmet_needs = Some(books.world.unmet_needs());
         record.pending = pending.filter(|_| ending.outcome != Outcome::ClusterFailed);
@@ -82,9 +96,8 @@ impl PartRunner {
         let (farewells, releases) = (books.channels.take_farewells(), callers.take_releases());
         let parting = Some((self.into_peering(), farewells, releases));
         let parting = parting.filter(|_| ending.outcome != Outcome::ClusterFailed);
-        if let Some(inquiry) = inquiry.filter(|_| needs_evidence(ending.outcome)) {
-            endpoint.mailbox.gauges.has_failed.store(true, Ordering::Relaxed);
-            endpoint.state.send_modify(|_| {});
+        if let Some(inquiry) = inquiry.filter(|_| ending.outcome.is_failure()) {
+            crate::hooks::ending_step("evidence");
             inquiry.carry_out(&mut record, |record| {
                 endpoint.mailbox.deadline.is_cancelled() || !answer_with(Some(record), endpoint)
             });
@@ -128,13 +141,14 @@ fn answer_with(record: Option<&Record>, endpoint: &PartEndpoint) -> bool {
 }
 
 /// A failure can come between a warp and its logging, and the log is whole only with it.
-fn close_log(books: &mut Books) -> std::io::Result<()> {
+fn close_log(books: &mut Books) -> io::Result<()> {
     while books.next_event()?.is_some() {}
     books.log.close()
 }
 
-/// Hears each member's last words, and collects its results.
-fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline) -> Flow {
+/// Hears each member's last words, and collects its results. A run that has failed does without those that its host
+/// cannot store, since no other attempt would give them.
+fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline, has_failed: bool) -> Flow {
     let now_ns = books.barrier.now_ns();
     for slot in 0..books.world.members.len() {
         if !books.world.members[slot].has_booted {
@@ -145,7 +159,7 @@ fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline) -> Flow 
         let plan = books.world.plan.clone();
         let spec = &books.world.machine(slot).clone();
         let folder = books.output.folder.join(super::RESULTS_FOLDER).join(&spec.name);
-        let mut results = Results::new(folder.clone());
+        let mut results = Results::new(folder.clone(), has_failed);
         for path in &spec.results {
             books.log.flush()?;
             if let Err(why) = collect(books, turns, deadline, slot, path, &mut results)? {
@@ -161,6 +175,17 @@ fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline) -> Flow 
         books.recorder.record_results(&books.world, slot, results.digest())?;
     }
     Ok(())
+}
+
+/// A client's cluster cannot run again, so the shards that outlive it still collect their members' results.
+fn salvage(books: &mut Books, turns: &mut Turns, deadline: &Deadline) {
+    let Some(slot) = (0..books.world.members.len()).find(|slot| !books.world.machine(*slot).results.is_empty()) else {
+        return;
+    };
+    if let Err(Ending { reason, .. }) = wind_down(books, turns, deadline, true) {
+        let (now_ns, why) = (books.now_ns(), reason.unwrap_or_default());
+        books.world.members[slot].add_notice(now_ns, &format!("`results` were not collected in full: {why}"));
+    }
 }
 
 fn collect(
@@ -198,5 +223,5 @@ fn collect(
     };
     books.channels.act(&mut books.world, id, ChannelAct::Close(String::new()));
     results.end(result.is_ok())?;
-    Ok(result)
+    Ok(results.take_left_out().map_or(result, |error| Err(format!("its host could not store a file: {error}"))))
 }

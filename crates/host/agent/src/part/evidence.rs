@@ -11,7 +11,7 @@ use super::{
 use crate::{ChannelEvent, ChannelOutput, ChannelTarget, MemberState, capture::Results, room};
 use lockstep_episode::units::{format_duration, format_size};
 use lockstep_evidence::{FOLDER, GUEST_FOLDER};
-use lockstep_record::{Notice, Outcome, Record, output::Stream};
+use lockstep_record::{Notice, Record, output::Stream};
 use lockstep_world::Ending;
 use std::{
     io,
@@ -43,10 +43,6 @@ pub(super) struct Inquiry {
     folder: PathBuf,
 }
 
-pub(super) fn needs_evidence(outcome: Outcome) -> bool {
-    matches!(outcome, Outcome::Fail | Outcome::Timeout)
-}
-
 impl Inquiry {
     /// Gives none if no evidence is wanted. An error says that the source itself has lost a member.
     pub fn fork(mut source: Fork, ending: &Ending, mailbox: &Mailbox) -> Flow<Option<Self>> {
@@ -55,7 +51,7 @@ impl Inquiry {
         let slots = Vec::from_iter((0..world.members.len()).filter(has_command));
         if slots.is_empty()
             || mailbox.forgoes_evidence.load(Ordering::Relaxed)
-            || !needs_evidence(world.settle(ending.clone()).outcome)
+            || !world.settle(ending.clone()).outcome.is_failure()
         {
             return Ok(None);
         }

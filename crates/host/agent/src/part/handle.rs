@@ -7,7 +7,7 @@ use crate::{
     Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Saving, State, bell::Bell, cores::Awaited,
     snapshot::Key,
 };
-use lockstep_api::moving::Fenced;
+use lockstep_api::{link::Failed, moving::Fenced};
 use lockstep_episode::{Branch, Episode};
 use lockstep_record::Cause;
 use lockstep_world::Ending;
@@ -17,7 +17,7 @@ use std::{
     io,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc,
     },
@@ -51,8 +51,6 @@ pub struct Gauges {
     /// The files that it shares with its source and its copies.
     pub frozen_bytes: AtomicU64,
     pub processes: AtomicU64,
-    /// It has failed or timed out, and has gone on to collect the evidence. Its state's watchers are woken for this.
-    pub has_failed: AtomicBool,
     /// How long the thread has slept in all, and since when if it is asleep now.
     sleep: parking_lot::Mutex<(Duration, Option<Instant>)>,
 }
@@ -148,6 +146,8 @@ pub(crate) struct Mailbox {
     bell: Bell,
     pub removed: AtomicBool,
     pub(super) forgoes_evidence: AtomicBool,
+    /// The state's watchers are woken as it is set.
+    pub(super) failed: OnceLock<Failed>,
     pub gauges: Gauges,
     pub awaited: Awaited,
     pub(super) deadline: Deadline,
@@ -215,9 +215,9 @@ pub struct Part {
 impl Part {
     pub(crate) fn new(state: State) -> io::Result<(Self, PartEndpoint)> {
         let (sender, requests) = mpsc::channel();
-        let (bell, (removed, forgoes_evidence, gauges, awaited, deadline)) = (Bell::new()?, Default::default());
+        let (bell, (removed, forgoes_evidence, failed, gauges, awaited, deadline)) = (Bell::new()?, Default::default());
         let mailbox =
-            Arc::new(Mailbox { requests: sender, bell, removed, forgoes_evidence, gauges, awaited, deadline });
+            Arc::new(Mailbox { requests: sender, bell, removed, forgoes_evidence, failed, gauges, awaited, deadline });
         let (state, watcher) = watch::channel(state);
         let (tells_rest, rests) = watch::channel(false);
         Ok((
@@ -298,6 +298,11 @@ impl Part {
     /// Whether it is paused, or would be but for clients' commands, connections and holds.
     pub fn rests(&self) -> watch::Receiver<bool> {
         self.rests.clone()
+    }
+
+    /// Set once it has failed or timed out, however it ends after that.
+    pub fn failed(&self) -> Option<&Failed> {
+        self.owner.0.failed.get()
     }
 
     pub fn gauges(&self) -> &Gauges {

@@ -19,6 +19,7 @@ mod deadline;
 mod ending;
 mod evidence;
 mod extracts;
+mod failing;
 mod fork;
 mod handle;
 mod moving;
@@ -33,6 +34,7 @@ mod stop;
 mod turns;
 mod upkeep;
 
+pub(crate) use failing::FAILURE_FILE;
 pub use fork::{RestoreAs, Saving};
 pub(crate) use handle::{ChannelAct, Mailbox, Request};
 pub use handle::{CopySpec, Extract, Gauges, Part, WARPS_FOLDER};

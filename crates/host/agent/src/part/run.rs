@@ -85,6 +85,7 @@ impl PartRunner {
                     turns.seating.urgency.relax()?;
                     Stop { books, turns, upkeep, callers, at_ns: stop.at_ns }.carry_out(endpoint, &stop.payload)?;
                     books.barrier.set_lookahead(books.world.switch.lookahead_ns());
+                    super::failing::tell_early(books, turns, endpoint)?;
                 }
             }
         }

@@ -36,7 +36,8 @@ impl Batches<'_> {
         let (is_cancelled, is_search) = (batch.record.state == BatchState::Cancelled, batch.record.search.is_some());
         let cut_off = cut_off.or_else(|| (is_cancelled && !is_search).then(|| CANCELLED.to_owned()));
         // A search that was cancelled has no use for a lost run.
-        let is_dropped = loss.is_some() && is_cancelled && is_search;
+        let has_failed = loss.as_ref().is_some_and(|loss| loss.failure.is_some());
+        let is_dropped = loss.is_some() && !has_failed && is_cancelled && is_search;
         let Some(queue) = farm.queue_mut(id).filter(|queue| queue.open(slot).is_some() && !is_dropped) else {
             self.leader.discard(farm, cluster, Vec::new());
             self.end_if_over(farm, id);
@@ -60,7 +61,7 @@ impl Batches<'_> {
             return Some(retries);
         }
         // A second try at a replay could hide the difference.
-        let Some(loss) = loss.filter(|_| !record.differed) else { return Some(retries) };
+        let Some(loss) = loss.filter(|_| !record.differed && !is_cancelled) else { return Some(retries) };
         let (may_be_sick, outgrew) = (!loss.of_host || loss.is_shortage(), loss.outgrew);
         if fits_nowhere {
             queue.give_up(slot);

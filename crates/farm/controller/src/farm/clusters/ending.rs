@@ -180,9 +180,10 @@ impl Leader {
         let mut record = Record::merge(cluster.records().cloned());
         let reported = record.outcome.filter(|_| is_failed(&record)).map(|_| Loss::reported(&record));
         let mut loss = reported.into_iter().chain(cluster.loss.clone()).max_by_key(|loss| loss.cause);
-        // A closed host's outcome is weighed by what the host lacks.
-        if let Some(loss) = loss.as_mut().filter(|loss| cluster.has_failed && !loss.of_sick_host) {
-            (loss.had_failed, loss.reason) = (true, format!("it had failed or timed out, and then {}", loss.reason));
+        if let Some(loss) = &mut loss {
+            // Another cause may outrank a sick host, and the run is void all the same.
+            loss.of_sick_host |= cluster.loss.as_ref().is_some_and(|own| own.of_sick_host);
+            cluster.bequeath_failure(&record, loss);
         }
         match &mut loss {
             Some(loss) => farm.note_loss(id, loss),
@@ -200,20 +201,26 @@ impl Leader {
             record.idle_ns = record.idle_ns.max(offset_ns);
         }
         let mut status = final_status(cluster, id, &record);
+        let is_cut_short = loss.is_some() || record.forced;
         let resumed_from = farm.resumed_from(&farm.clusters[&id]);
         let cluster = &farm.clusters[&id];
-        let mut drawn_faults = api::DrawnFaults::default();
+        let (mut drawn_faults, mut is_withheld) = (api::DrawnFaults::default(), false);
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
-            let loss = loss.map(|loss| Loss {
+            let loss = loss.clone().map(|loss| Loss {
                 cluster: Some(id),
                 hosts: cluster.hosts(),
                 wall: cluster.placed.elapsed(),
                 ..loss
             });
             let Some(lost) = Batches::of(self).judge(farm, &batch, slot, id, loss, &mut record) else { return };
-            farm.clusters[&id].weigh_lost_failures(&lost, &mut record);
+            let keeping = farm.queue_mut(&batch).map(|queue| queue.source.keeping());
+            is_withheld = keeping.is_some_and(|keeping| keeping.withholds(farm.clusters[&id].parts.len(), &record));
             retries = lost;
+        }
+        farm.clusters.modify(id, |cluster| cluster.uphold_failure(&retries, loss.as_ref(), &mut record));
+        if let Origin::Batch { batch, slot } = farm.clusters[&id].origin.clone() {
+            farm.clusters[&id].weigh_lost_failures(&retries, &mut record);
             let episode = farm.queue_mut(&batch).and_then(|queue| queue.open(slot)).map(|open| &open.job.episode);
             if let Some(episode) = episode {
                 (drawn_faults, _) = lockstep_search::drawn_faults(episode, slot.branch, &record);
@@ -221,7 +228,7 @@ impl Leader {
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
         let mut report = Report {
-            bad_input,
+            bad_input: bad_input && is_failed(&record),
             drawn_faults,
             resumed_from,
             ..Report::new(status.name.clone(), &record, hosts, Vec::new())
@@ -232,10 +239,7 @@ impl Leader {
         Loss::add_to(&mut report, retries);
         status.report = Some(report);
         if let Origin::Batch { batch, slot } = farm.clusters[&id].origin.clone()
-            && farm
-                .queue_mut(&batch)
-                .map(|queue| queue.source.keeping())
-                .is_some_and(|keeping| keeping.withholds(farm.clusters[&id].parts.len(), &record))
+            && is_withheld
         {
             if !Batches::of(self).wants(farm, &batch, slot, id, &record) {
                 self.controller.metrics.count(&record);
@@ -245,7 +249,7 @@ impl Leader {
         }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         let inline = inline_output(&cluster.parts[0]).cloned();
-        let close = self.clone().close(status, record, inline, cluster.life == Life::Wanted, cluster.gone.clone());
+        let close = self.clone().close(status, record, inline, is_withheld, is_cut_short, cluster.gone.clone());
         self.spawn_serial(self.store_results(id, cluster, close).map(drop));
     }
 
@@ -256,6 +260,7 @@ impl Leader {
         record: Record,
         inline: Option<bytes::Bytes>,
         is_withheld: bool,
+        is_cut_short: bool,
         gone: CancellationToken,
     ) -> Result<()> {
         let (id, term) = (status.id, self.journal.term());
@@ -275,7 +280,7 @@ impl Leader {
         let stamp =
             status.batch.as_ref().and_then(|batch| Some(self.farm().batches.get(batch)?.record.submitted_at_ns));
         let mut files = Files { inline, handed_in: None };
-        if files.inline.is_none() && (is_failed(&record) || record.cause == Some(Cause::Cancelled)) {
+        if files.inline.is_none() && (is_cut_short || is_failed(&record) || record.cause == Some(Cause::Cancelled)) {
             let Some(names) = until_stored(id, &gone, || self.objects().result_names(id)).await else { return Ok(()) };
             files.handed_in = names;
         }

@@ -26,10 +26,10 @@ impl Farm {
     }
 
     fn insert_stored(&mut self, id: ClusterId, episode: Arc<Episode>, record: ClusterRecord) {
-        let ClusterRecord { origin, hosts, placement, source, reached, owner, horizon_ns, has_failed, .. } = record;
+        let ClusterRecord { origin, hosts, placement, source, reached, owner, horizon_ns, failure, .. } = record;
         let (kind, recorded) = (Kind::of(&episode), Some(std::future::ready(Ok(())).boxed().shared()));
         let cluster = Cluster::new(origin, episode, kind, hosts, kind.first_guess);
-        let mut cluster = Cluster { is_copy: source.is_some(), horizon_ns, has_failed, ..cluster };
+        let mut cluster = Cluster { is_copy: source.is_some(), horizon_ns, failure, ..cluster };
         cluster.moves.register = Register::stored(placement);
         self.clusters
             .insert(id, Cluster { source, reached, recorded, saved: reached, owner, inherited: true, ..cluster });

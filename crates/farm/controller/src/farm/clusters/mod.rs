@@ -3,6 +3,7 @@
 mod awaiting;
 pub mod discard;
 pub mod ending;
+mod failing;
 pub mod fork;
 pub mod hand_in;
 pub mod inherited;

@@ -72,13 +72,10 @@ impl Leader {
         }
     }
 
-    /// Notes a failure whose record has yet to come. If its host dies with this leader, the next must not let another attempt pass.
-    pub(in crate::farm) fn note_failure(&self, farm: &mut Farm, id: ClusterId) {
-        let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.has_failed) else { return };
-        cluster.has_failed = true;
-        if cluster.recorded.is_some() {
-            self.journal.write(cluster.save(id));
-        }
+    /// Returns once a later leader would know of a batch's cluster. It removes any other, whatever that has come to.
+    pub(in crate::farm) async fn await_placement(&self, id: ClusterId) -> Result<()> {
+        let is_recorded = self.farm().cluster(id)?.recorded.is_some();
+        if is_recorded { self.journal.durable().await } else { Ok(()) }
     }
 
     /// Takes a cluster off its hosts, along with these writes. Its agents keep an ended shard until they are durable.

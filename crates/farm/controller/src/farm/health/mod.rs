@@ -129,7 +129,11 @@ impl Leader {
 
     /// One that is closing is judged as it ends.
     fn give_up_attempt(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, reason: &str) {
-        match farm.clusters.get(&id).filter(|cluster| !cluster.life.is_closing()) {
+        let only_lacks =
+            |host: &String| farm.health.why_closed(host).is_some_and(|it| matches!(it.flaw, Flaw::Lacks(_)));
+        // Whether it missed that file is judged as it ends.
+        let is_spared = |it: &Cluster| it.failure.is_some() && it.hosts().iter().any(only_lacks);
+        match farm.clusters.get(&id).filter(|cluster| !cluster.life.is_closing() && !is_spared(cluster)) {
             Some(cluster) if cluster.is_trunk() && cluster.cut_off.is_none() => self.discard(farm, id, Vec::new()),
             Some(_) => self.fail(farm, id, loss(reason.to_owned())),
             None => {}

@@ -6,7 +6,7 @@ use super::{is_replay, loss, peers};
 use crate::farm::{
     date,
     leader::Leader,
-    state::{Censuses, Cluster, Farm, Health, Loss, Origin, Ruling, Standing},
+    state::{Censuses, Cluster, Farm, Flaw, Health, Loss, Origin, Ruling, Standing},
 };
 use itertools::Itertools;
 use lockstep_api::{Cause, ClusterId, Outcome, Record, Report, link::PartState, word};
@@ -29,7 +29,13 @@ impl Leader {
                 cluster.lookups.push((part.host.clone(), lookups));
             }
         }
-        if cluster.loss.is_some() || is_replay(cluster) || farm.hosts.len() < 2 {
+        for (host, mut lookups) in std::mem::take(&mut cluster.told_lookups) {
+            if cluster.lookups.iter().all(|(own, lookups)| *own != host || *lookups == Lookups::default()) {
+                lookups.add_modules(&farm.evidence.modules);
+                cluster.lookups.push((host, lookups));
+            }
+        }
+        if cluster.loss.is_some() && cluster.failure.is_none() || is_replay(cluster) || farm.hosts.len() < 2 {
             return then(self, farm, id);
         }
         let (mut known, mut unknown, lately) = (Censuses::new(), Vec::new(), farm.evidence.fresh());
@@ -80,8 +86,9 @@ impl Leader {
         let hosts = || cluster.parts.iter().map(|part| &part.host);
         rulings.extend(hosts().filter_map(|host| Some((host, farm.evidence.slow.get(host)?.clone()))));
         let earlier = farm.resumed_from(cluster);
-        let closed =
-            hosts().chain(&earlier).find_map(|host| Some(format!("host {host} {}", farm.health.why_closed(host)?.why)));
+        let is_unswayed = |flaw: &Flaw| cluster.failure.is_some() && lacks.is_empty() && matches!(flaw, Flaw::Lacks(_));
+        let finding = |host| farm.health.why_closed(host).filter(|finding| !is_unswayed(&finding.flaw));
+        let closed = hosts().chain(&earlier).find_map(|host| Some(format!("host {host} {}", finding(host)?.why)));
         let inherited = lacks.iter().find(|(.., is_hidden)| *is_hidden);
         let inherited = inherited.map(|(_, why, _)| format!("it began on a host that {why}"));
         let spoils_trunk = inherited.is_some() || cluster.is_trunk() && cluster.horizon_ns.is_none();
@@ -118,22 +125,18 @@ fn doubts(rulings: Vec<(&String, Ruling)>) -> Vec<String> {
 
 /// What the report of the next attempt keeps of this one.
 fn loss_with_outcome(cluster: &Cluster, why: &str, lacks: Vec<String>) -> Loss {
-    let Record { outcome, reason, .. } = Record::merge(cluster.records().cloned());
+    let mut record = Record::merge(cluster.records().cloned());
+    cluster.failure.iter().for_each(|failure| record.take_over(failure.clone()));
+    let Record { outcome, reason, .. } = record;
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     let failed_without = if matches!(outcome, Some(Outcome::Fail | Outcome::Timeout)) { lacks } else { Vec::new() };
     Loss { failed_without, ..loss(format!("{why}; the outcome there was {}{reason}", word(outcome))) }
 }
 
 impl Cluster {
-    /// No pass makes up for a failure whose results were lost.
-    ///
     /// A run may look for a missing file only once it has failed, as for a debugger. So a failure that was given up with
     /// its host is explained only by a run that needs one of the same files, and any other is no pass.
     pub(in crate::farm) fn weigh_lost_failures(&self, losses: &[Loss], record: &mut Record) {
-        if losses.iter().any(|loss| loss.had_failed) && record.outcome.is_some_and(Outcome::is_clean) {
-            let why = "an earlier attempt failed or timed out, and its results were lost; this one passed";
-            return record.end(Cause::Unchecked, why);
-        }
         let is_used = |path: &String| self.lookups.iter().any(|(_, lookups): &(_, Lookups)| lookups.has(path));
         let unexplained = losses.iter().map(|loss| &loss.failed_without).filter(|paths| !paths.iter().any(is_used));
         if let Some(path) = unexplained.flatten().next().filter(|_| record.outcome.is_some_and(Outcome::is_clean)) {

@@ -119,6 +119,12 @@ impl FakeAgent {
         self.leader.part_changed(&mut self.leader.farm(), &self.name, cluster, state);
     }
 
+    /// Says that a shard has failed, as before its files are collected.
+    pub fn tell_failure(&self, cluster: ClusterId, record: &Record) {
+        let failed = lockstep_api::link::Failed::new(record.failure().unwrap(), record.lookups.clone());
+        self.send(ToController::Failed(cluster, Box::new(failed)));
+    }
+
     pub fn end(&self, cluster: ClusterId, record: Record) {
         self.report(cluster, PartState::Ended(Box::new(record), None));
     }

@@ -1,5 +1,5 @@
-//! The files that a host's last agent has left of clients' clusters, as in an upgrade. Such a cluster has failed, but
-//! the next agent can still hand in its output.
+//! The files that a host's last agent has left of clients' clusters, as in an upgrade. Such a cluster has failed unless
+//! it had come to its verdict, but the next agent can still hand in its output.
 
 use super::Hosts;
 use crate::farm::state::{Cluster, Farm, Loss, Standing};
@@ -21,7 +21,7 @@ impl Farm {
 }
 
 impl Hosts<'_> {
-    pub(super) fn take_left(self, farm: &mut Farm, host: &str, id: ClusterId) {
+    pub(super) fn take_left(self, farm: &mut Farm, host: &str, id: ClusterId, has_verdict: bool) {
         let loss = Loss::new(Cause::LostHost, format!("host {host} was lost: {}", super::RESTARTED));
         let Some(part) = farm.wanted_part(id, host) else { return self.lose_part(farm, id, host, loss) };
         farm.clusters.modify(id, |cluster| cluster.parts[part].standing = Standing::Held(PartState::Uploading));
@@ -35,6 +35,8 @@ impl Hosts<'_> {
         }
         // If this is lost with the link, the agent names the shard again on the next.
         drop(farm.call_host(host, id, Request::HandInLeft { part: part as u16, record }));
-        self.leader.fail(farm, id, loss);
+        if !has_verdict {
+            self.leader.fail(farm, id, loss);
+        }
     }
 }

@@ -20,7 +20,8 @@ impl Hosts<'_> {
         held: &HashMap<ClusterId, PartState>,
         moved: &HashMap<ClusterId, Standing>,
     ) {
-        for id in held.keys() {
+        // A folder that was left does not say how its cluster came there.
+        for (id, _) in held.iter().filter(|(_, state)| !state.is_left()) {
             let Some(cluster) = farm.clusters.get(id) else { continue };
             let (standing, is_named) = (moved.get(id).copied().unwrap_or_default(), cluster.part_on(host).is_some());
             match cluster.moves.register.judge(farm.epoch, standing, is_named) {

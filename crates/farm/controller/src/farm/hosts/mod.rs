@@ -17,7 +17,7 @@ use super::{
 };
 use lockstep_api::{
     self as api, Cause, ClusterId, ErrorKind, HostState, Result,
-    link::{Agent, Load, PartState, ToAgent, ToController},
+    link::{Agent, Failed, Load, PartState, ToAgent, ToController},
     moving,
 };
 use lockstep_liveness::{Event, HostLiveness};
@@ -71,6 +71,12 @@ impl<'a> Hosts<'a> {
             .collect())
     }
 
+    /// Takes in the failures of an agent that has connected. It comes first, since admitting that may give up their shards.
+    pub fn hear_failures(self, host: &str, failed: Vec<(ClusterId, Failed)>) {
+        let farm = &mut *self.leader.farm();
+        failed.into_iter().for_each(|(id, failed)| self.leader.note_failure(farm, host, id, failed));
+    }
+
     /// Takes in an agent that has connected, and settles every difference between what it holds and what it should.
     pub fn admit(
         self,
@@ -95,7 +101,7 @@ impl<'a> Hosts<'a> {
             // After a reboot, files may have lost any of their writes. A release that stored no build left no records.
             let (is_same_boot, is_earlier) = (old.record.agent.home == agent.home, old.record.agent.build.is_empty());
             let is_of_use =
-                |state: &PartState| matches!(*state, PartState::Left { has_record } if has_record || is_earlier);
+                |state: &PartState| matches!(*state, PartState::Left { has_record, .. } if has_record || is_earlier);
             let left = parts.iter().filter(|(_, state)| is_same_boot && is_of_use(state)).map(|(id, _)| *id);
             let left = HashSet::<_>::from_iter(left.filter(|id| farm.wanted_part(*id, &name).is_some()));
             self.lose_host(farm, &name, RESTARTED);
@@ -139,7 +145,7 @@ impl<'a> Hosts<'a> {
                     let reason = format!("host {name} was not running the cluster after {what}");
                     self.lose_part(farm, id, &name, Loss::new(cause, reason));
                 }
-                Some(PartState::Left { .. }) => self.take_left(farm, &name, id),
+                Some(PartState::Left { has_verdict, .. }) => self.take_left(farm, &name, id, has_verdict),
                 Some(state) => {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
                         link.send(ToAgent::Abort(id));
@@ -182,6 +188,7 @@ impl<'a> Hosts<'a> {
             ToController::Hello { .. } => link.closed.cancel(),
             ToController::Redialling => host.unlink(),
             ToController::Load(load) => self.take_load(farm, name, load),
+            ToController::Failed(id, failed) => self.leader.note_failure(farm, name, id, *failed),
             ToController::Dropped(id) => self.lose_to_restore(farm, id, name),
             ToController::Changed { cluster, state } => self.leader.part_changed(farm, name, cluster, state),
             ToController::Answer { call, cluster: id, answer } => {
@@ -211,9 +218,6 @@ impl<'a> Hosts<'a> {
             };
             if let Some(measured) = cluster.measured() {
                 farm.demands.learn(cluster.kind, measured);
-            }
-            if load.has_failed {
-                self.leader.note_failure(farm, id);
             }
         }
         self.leader.replan.notify_one();

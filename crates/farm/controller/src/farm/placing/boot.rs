@@ -93,6 +93,7 @@ impl Boot {
     }
 
     async fn launch(&self, leader: &Arc<Leader>) -> Result<(), (String, Error)> {
+        leader.await_placement(self.cluster).await.map_err(|error| (String::new(), error))?;
         let follow = match &self.past {
             Past::AsSubmitted => self.episode.follow.clone(),
             Past::Head(recording, end_ns, _) => {

@@ -127,7 +127,8 @@ async fn locate(leader: Arc<Leader>, id: ClusterId) {
 }
 
 pub async fn fork(leader: Arc<Leader>, id: ClusterId, copies: Vec<ClusterId>) {
-    let (began, copied) = (Instant::now(), leader.copy(id, &copies, true).await);
+    let placed = leader.await_placement(id).await;
+    let (began, copied) = (Instant::now(), async { placed.and(Ok(leader.copy(id, &copies, true)))?.await }.await);
     let lost = if copied.is_err() { began.elapsed() } else { Duration::ZERO };
     leader.farm().job_of(id).into_iter().for_each(|open| open.failed_fork = lost);
     if let Err(error) = copied {

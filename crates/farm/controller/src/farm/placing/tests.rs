@@ -1,6 +1,7 @@
 //! Plays agents against a leader that places batches.
 
 mod callers;
+mod failures;
 mod finishes;
 mod housekeeping;
 mod inherited;

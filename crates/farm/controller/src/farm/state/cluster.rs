@@ -110,8 +110,10 @@ pub struct Cluster {
     /// A shard has had leave to hand in by a route that the leader cannot cut.
     pub may_write_late: bool,
     pub loss: Option<Loss>,
-    /// It is known to have failed or timed out before its record has come, as it is while it collects evidence.
-    pub has_failed: bool,
+    /// It is set once, as soon as any shard has failed or timed out.
+    pub failure: Option<lockstep_record::Failure>,
+    /// By host, those that came with that news. They stand in for those of a shard whose record is lost.
+    pub told_lookups: std::collections::HashMap<String, lockstep_record::Lookups>,
     /// Once it is closing, those of each shard that has ended, with its host.
     pub lookups: Vec<(String, lockstep_record::Lookups)>,
     /// For its report: what was in doubt about its hosts as it ended.
@@ -155,7 +157,8 @@ impl Cluster {
             life: Life::OnHosts,
             may_write_late: false,
             loss: None,
-            has_failed: false,
+            failure: None,
+            told_lookups: <_>::default(),
             lookups: Vec::new(),
             host_notices: Vec::new(),
             audit: None,
@@ -194,7 +197,7 @@ impl Cluster {
     }
 
     pub fn can_move(&self) -> bool {
-        self.loss.is_none() && self.is_alive() && !self.has_failed
+        self.loss.is_none() && self.is_alive() && self.failure.is_none()
     }
 
     /// An audit is of use only on the host that it was given.

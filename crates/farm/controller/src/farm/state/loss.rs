@@ -1,6 +1,7 @@
 //! Attempts that gave no verdict.
 
 use lockstep_api::{Cause, ClusterId, Error, ErrorKind, Outcome, Record, Report};
+use lockstep_record::Failure;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -27,9 +28,14 @@ pub struct Loss {
     /// If it failed there, the files that it lacked and most hosts have.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_without: Vec<String>,
-    /// It had failed or timed out by the time that it was lost.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub had_failed: bool,
+    /// How it had failed by the time that it was lost. That is its episode's verdict.
+    #[serde(
+        default,
+        alias = "had_failed",
+        deserialize_with = "Failure::or_flag",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub failure: Option<Failure>,
     /// The attempt's cluster.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<ClusterId>,
@@ -64,7 +70,7 @@ impl Loss {
             was_drained: false,
             of_sick_host: false,
             failed_without: Vec::new(),
-            had_failed: false,
+            failure: None,
             cluster: None,
             hosts: Vec::new(),
             wall: Duration::ZERO,
@@ -86,7 +92,10 @@ impl Loss {
             let lacked_room = matches!(loss.cause, Cause::NoRoom | Cause::DiskFull);
             report.flaky |= !loss.of_host && !lacked_room && report.outcome != Outcome::ClusterFailed;
             report.wall_seconds += loss.wall.as_secs_f64();
-            report.retries.push(loss.reason);
+            report.retries.push(match loss.failure {
+                Some(_) => format!("it had failed or timed out, and then {}", loss.reason),
+                None => loss.reason,
+            });
         }
     }
 

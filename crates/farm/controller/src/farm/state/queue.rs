@@ -17,6 +17,7 @@ use crate::{
 use lockstep_api::{BatchState, Cause, ClusterId, Team, link::Prefix};
 use lockstep_episode::{Episode, PlanNs, PrefixKey};
 use lockstep_placing::{Kind, Served};
+use lockstep_record::Failure;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     num::NonZeroU32,
@@ -284,10 +285,26 @@ impl Queue {
             .collect()
     }
 
-    /// Each attempt that a slot has lost, its base run's included.
+    /// Each attempt that a slot has lost, its base run's included. A base run's failure is not that of an earlier fork.
     pub fn retries(&self, slot: Slot) -> Vec<Loss> {
-        let slots = slot.branch.map(|_| slot.root()).into_iter().chain([slot]);
-        slots.filter_map(|slot| self.losses.get(&slot)).flatten().cloned().collect()
+        let of = |slot| self.losses.get(&slot).into_iter().flatten().cloned();
+        let is_before_fork = |failure: &Failure| {
+            let Some(Open { job, .. }) = self.open(slot) else { return true };
+            let failed_ns = job.episode.plan_time(failure.clock_ns, failure.setup_ns).unwrap_or(PlanNs::START);
+            failed_ns <= place_of(job, slot.branch).0
+        };
+        let shared = slot.branch.into_iter().flat_map(|_| of(slot.root()));
+        shared.map(|loss| Loss { failure: loss.failure.filter(is_before_fork), ..loss }).chain(of(slot)).collect()
+    }
+
+    /// Takes in the failure of an attempt that it has given up, and gives the write that keeps that.
+    pub fn note_late_failure(&mut self, id: &str, attempt: ClusterId, failure: &Failure) -> Option<Write> {
+        self.losses.iter_mut().find_map(|(slot, losses)| {
+            let is_its =
+                |loss: &&mut Loss| loss.cluster == Some(attempt) && !loss.of_sick_host && loss.failure.is_none();
+            losses.iter_mut().find(is_its)?.failure = Some(failure.clone());
+            Some(Write::put(loss_key(id, *slot), &(slot, &losses)))
+        })
     }
 
     /// Takes in that these hosts have started an episode. If one is new, it gives the write that tells a later leader.
@@ -320,10 +337,12 @@ impl Queue {
             open.starved.insert(slot.branch, (loss.starved_bytes, Instant::now() + wait));
         }
         // With a store or a controller out of reach, nothing was attempted.
-        losses.extend(Some(loss).filter(|loss| loss.cause != Cause::Outage || loss.had_failed));
+        losses.extend(Some(loss).filter(|loss| loss.cause != Cause::Outage || loss.failure.is_some()));
         let counted = losses.iter().filter(|loss| loss.counts()).count();
         if losses.len() - counted > MAX_UNCOUNTED {
-            losses.iter().position(|loss| !loss.counts()).map(|oldest| losses.remove(oldest));
+            let first_failure = losses.iter().position(|loss| loss.failure.is_some());
+            let may_go = |nth: &usize| !losses[*nth].counts() && Some(*nth) != first_failure;
+            (0..losses.len()).find(may_go).map(|oldest| losses.remove(oldest));
         }
         let failures = own_failures(losses) - losses.iter().filter(|loss| loss.is_too_large()).count();
         if counted >= MAX_ATTEMPTS || failures >= MAX_OWN_FAILURES || self.hopeless.remove(&slot) {

@@ -7,6 +7,7 @@ use super::{
 use crate::store::Write;
 use lockstep_api::{ClusterId, Owner, moving::Placement};
 use lockstep_episode::PlanNs;
+use lockstep_record::Failure;
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, time::Duration};
 
@@ -51,9 +52,13 @@ pub struct ClusterRecord {
     pub owner: Option<Owner>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub horizon_ns: Option<PlanNs>,
-    /// See [`Cluster::has_failed`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_failed: bool,
+    #[serde(
+        default,
+        alias = "has_failed",
+        deserialize_with = "Failure::or_flag",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub failure: Option<Failure>,
     /// Those of its hosts that have connected without it, while it is stranded.
     #[serde(skip)]
     pub lacking: HashSet<String>,
@@ -79,11 +84,12 @@ impl Cluster {
     pub fn save(&mut self, id: ClusterId) -> [Write; 1] {
         self.saved = self.reached;
         let (origin, hosts, owner) = (self.origin.clone(), self.hosts(), self.owner.clone());
-        let Self { source, reached, horizon_ns, has_failed, .. } = *self;
+        let Self { source, reached, horizon_ns, .. } = *self;
+        let failure = self.failure.clone();
         let (placement, lacking) = (self.moves.register.placement(), HashSet::new());
         [Write::put(
             cluster_key(id),
-            &ClusterRecord { origin, hosts, placement, source, reached, owner, horizon_ns, has_failed, lacking },
+            &ClusterRecord { origin, hosts, placement, source, reached, owner, horizon_ns, failure, lacking },
         )]
     }
 }

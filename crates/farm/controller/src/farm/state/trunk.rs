@@ -105,7 +105,7 @@ impl Open {
     pub fn can_spare(&mut self, cluster: ClusterId, loss: Option<&Loss>) -> bool {
         let Some(replica) = self.replica_mut(cluster).copied() else { return false };
         if replica.horizon_ns.is_none() {
-            return loss.is_some_and(|loss| loss.of_host && !loss.had_failed) && self.replicas.len() > 1;
+            return loss.is_some_and(|loss| loss.of_host && loss.failure.is_none()) && self.replicas.len() > 1;
         }
         match loss {
             // It may be what fills or stops its hosts, and must not do so for ever.
