@@ -83,7 +83,7 @@ fn a_failure_is_known_though_its_host_and_the_leader_die_together() {
     kill(&mut a);
     let _controller = nodes.controller(0, &["--data", "data"]);
     let report = &nodes.collect("batch", 1)[0];
-    assert_eq!((&report["outcome"], &report["attempts"]), (&"incomplete".into(), &2.into()), "{report}");
+    assert_eq!((&report["outcome"], &report["attempts"]), (&"fail".into(), &2.into()), "{report}");
 }
 
 fn lose_the_host(changes_leader: bool) {
@@ -96,7 +96,7 @@ fn lose_the_host(changes_leader: bool) {
     }
     kill(&mut a);
     let report = &nodes.collect("batch", 1)[0];
-    assert_eq!((&report["outcome"], &report["attempts"]), (&"incomplete".into(), &2.into()), "{report}");
+    assert_eq!((&report["outcome"], &report["attempts"]), (&"fail".into(), &2.into()), "{report}");
     assert!(report["retries"][0].to_string().contains("it had failed or timed out, and then host a"), "{report}");
     drop(controller);
 }
