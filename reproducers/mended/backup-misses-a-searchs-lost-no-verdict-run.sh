@@ -31,7 +31,7 @@ kill = "server"
     farm.must("backup", "--data", "controller", "whole")
     shutil.rmtree("controller/objects/v1/results/" + json.load(open(f"{folder}/report.json"))["id"])
     collect, backup = farm.command("collect", batch, "--out", "again"), farm.command("backup", "--data", "controller", "bk")
-    done(int(backup.returncode != 3 or collect.returncode != 3 or "are lost" not in collect.stderr), f"backup exits {backup.returncode}; collect gives {glob.glob('again/*')} {collect.stderr!r}")
+    done(int(backup.returncode != 3 or collect.returncode != (1 if CONTROL else 3) or "are lost" not in collect.stderr), f"backup exits {backup.returncode}; collect gives {glob.glob('again/*')} {collect.stderr!r}")
 
 run(steps)
 PY

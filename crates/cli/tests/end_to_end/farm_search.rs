@@ -137,7 +137,7 @@ fn collect_writes_the_findings_that_are_intact_and_names_one_that_is_lost() {
         "rm -r data/objects/v1/results/{}",
         status(&nodes)["findings"][0]["cluster"].as_str().unwrap()
     ));
-    let collected = nodes.lockstep(&["collect", "hunt", "--out", "out"]).exits(3);
+    let collected = nodes.lockstep(&["collect", "hunt", "--out", "out"]).exits(1);
     assert!(collected.stderr.contains("e.failure-1: its results are lost"), "{}", collected.stderr);
     let saved: Value = serde_json::from_str(&nodes.read("out/search.json")).unwrap();
     assert!(saved["folders"][0].is_null() && nodes.path("out/e.failure-2/report.json").exists(), "{saved}");
