@@ -53,7 +53,7 @@ fn an_agent_that_stops_with_no_leader_leaves_output_and_results_to_the_next() {
 }
 
 #[test]
-fn a_spread_cluster_that_is_stopped_with_no_leader_keeps_its_results_or_says_so() {
+fn a_spread_cluster_that_is_stopped_with_no_leader_keeps_the_results_of_each_living_shard() {
     for (stopped, is_other_killed) in [(0, false), (1, false), (1, true)] {
         let mut nodes = Nodes::new(1);
         nodes.set_env("LOCKSTEP_NOTICE", "1h");
@@ -79,7 +79,7 @@ fn a_spread_cluster_that_is_stopped_with_no_leader_keeps_its_results_or_says_so(
         let report: Value = serde_json::from_str(&report.stdout).unwrap();
         let has_results = nodes.path(report["folder"].as_str().unwrap()).join("results/m1/left").exists();
         let says_so = report["notices"].to_string().contains("it has no `results`");
-        assert_eq!((has_results, says_so), (!is_other_killed, is_other_killed), "{report}");
+        assert_eq!((has_results, says_so), (true, false), "{report}");
         let logs = nodes.lockstep(&["logs", &id]).exits(if is_other_killed { 3 } else { 0 });
         assert_eq!(logs.stdout.matches("said").count(), if is_other_killed { 1 } else { 2 });
     }
