@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import dropwhile, pairwise
 
 from history import Batch, Crash, Fault, Json, Removal, Reread, Resources, Takeover, Traffic, WrongStore
-from run_rules import last_verdicts, was_cancelled
+from run_rules import FAILURES, last_verdicts, was_cancelled, was_lost_while_cancelled
 
 MIB = 1 << 20
 ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 0}
@@ -99,7 +99,10 @@ def is_owned_up(report: Json) -> bool:
 def verdicts_are_right(batch: Batch) -> Iterator[str]:
     for verdict in last_verdicts(batch):
         report = verdict["report"]
-        expected = "incomplete" if was_cancelled(batch, verdict) else batch["expected"].get(report["name"])
+        is_cut_off = was_cancelled(batch, verdict) and report["outcome"] not in FAILURES
+        expected = "incomplete" if is_cut_off else batch["expected"].get(report["name"])
+        if report["outcome"] in FAILURES and was_lost_while_cancelled(report) and not was_cancelled(batch, verdict):
+            yield f"{report['name']} in {verdict['cluster']} lacks its files, and nothing excuses that"
         # Which of the two a branch with witnesses must be is for `untried_is_true` to say.
         outcome = (
             "pass" if report["outcome"] == "untried" and verdict["cluster"] in batch["deeds"] else report["outcome"]

@@ -16,6 +16,12 @@ SURE_TO_FIND = 100
 """About one blind branch in five meets the known bug."""
 CANCELLED = "its batch was cancelled"
 LOST_WHILE_STOPPING = "it was lost while it was being stopped"
+FAILURES = ("fail", "timeout")
+FAILED_WHILE_STOPPING = (
+    f"the failure may lack files, since {CANCELLED}",
+    "the failure's files were lost. These are of a later attempt, whose outcome was incomplete",
+)
+LOST_AFTER_FAILING = "the recording of the run that failed was lost"
 FORCED = "it was stopped by force, since a host or a guest's kernel did not answer"
 FORCE_SECONDS = 10
 """A cluster that takes longer to stop is stopped by force."""
@@ -43,7 +49,9 @@ def was_cancelled(batch: Batch, verdict: Json) -> bool:
 
 
 def was_lost_while_cancelled(report: Json) -> bool:
-    """It then has a verdict, but not all that its hosts knew."""
+    """It then has a verdict, but not all that its hosts knew. A failure stands without its files."""
+    if report["outcome"] in FAILURES:
+        return any(notice.startswith(FAILED_WHILE_STOPPING) for notice in report.get("host_notices", []))
     return bool(report["outcome"] == "incomplete" and report["reason"].startswith(f"{CANCELLED}, and "))
 
 
@@ -111,7 +119,9 @@ def runs_are_replayable(batch: Batch, faults: list[Fault]) -> Iterator[str]:
         report = verdict["report"]
         if was_cancelled(batch, verdict) and was_lost_while_cancelled(report):
             # Its recording went with its host, and its report must say just that.
-            if report["not_replayable"] != LOST_WHILE_STOPPING:
+            if report["not_replayable"] != (
+                LOST_AFTER_FAILING if report["outcome"] in FAILURES else LOST_WHILE_STOPPING
+            ):
                 yield f"{report['name']} was lost, and says of its replay: {report['not_replayable']}"
         elif (
             report["not_replayable"] == FORCED
