@@ -277,7 +277,7 @@ class Cluster:
     def fault(self, action: str, *, optional: bool = False) -> float:
         """Any action as an episode file has it, such as ``kill = "etcd0"``. An ``optional`` one need not act.
 
-        A fault for pods, a member's own action and one that must ask for a role have only begun when this returns.
+        It returns when the fault has hit. An aimed one may need time for that, so a paused cluster runs until then.
         """
         action += ", optional = true" * optional
         self._since_ns = int(self._call("POST", "/faults", {"action": action})["clock_ns"])

@@ -136,8 +136,7 @@ fn describe(episode: &Episode) -> String {
     lines.extend(zones.iter().map(|(zone, names)| format!("zone {zone}: {}", names.iter().join(", "))).sorted());
     lines.extend(episode.after_setup.then(|| "faults and forks count their time from setup_complete".to_owned()));
     lines.extend(episode.duration_ns.map(|ns| format!("it is tested for {} once set-up is complete", nanoseconds(ns))));
-    let show =
-        |fault: &lockstep_episode::Fault| format!("at {}: {}", nanoseconds(fault.at_ns), fault.action.to_line(&names));
+    let show = |fault: &lockstep_episode::Fault| format!("at {}: {}", nanoseconds(fault.at_ns), fault.to_line(&names));
     lines.extend(episode.faults.iter().map(show));
     for branch in &episode.branches {
         lines.push(format!("branch {}: {}", branch.name, branch.faults.iter().map(show).join("; ")));

@@ -31,11 +31,11 @@ mod zones;
 pub use credentials::may_hold_credential;
 pub use expansion::Expansion;
 pub use fault::{
-    Action, Clock, Condition, Corrupt, Disk, Fault, FaultLine, InForce, Link, Lookup, LookupError, Partition, Protocol,
-    Readdress, Reset, Shutdown, Signalling, Throttle, Traffic, Wipe,
+    Action, Clock, Condition, Corrupt, Disk, Fault, FaultKey, FaultLine, InForce, Link, Lookup, LookupError, Partition,
+    Protocol, RUNS_OWN_IDS, Readdress, Reset, Run, Shutdown, Signalling, Throttle, Traffic, Wipe,
 };
 pub use fault::{
-    aimed::{Aimed, CHOSEN, Deed, Group, OTHERS, Quarry},
+    aimed::{Aim, CHOSEN, Group, OTHERS},
     pick::{Pick, Portion},
     pods::{PodAction, Pods},
 };

@@ -11,7 +11,7 @@ use std::{
 };
 
 /// The value of [`Episode::version`] that this build writes. Earlier ones are upgraded as they are read.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 
 /// A member's `PATH`, unless its image or its `env` sets one.
 pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -501,12 +501,12 @@ impl Episode {
         Self { limit_ns: limits::MAX_DURATION_NS, real_limit_ns: None, duration_ns: None, ..self }
     }
 
-    /// Reads a one-line fault such as `kill = "etcd3"`. A table's name gives an action for each of its members.
+    /// Reads the actions of a one-line fault such as `kill = "etcd3"`. A table's name gives an action for each of its members.
     pub fn parse_fault(&self, line: &str) -> Result<Vec<Action>, FaultError> {
         self.parse_fault_line(line).map(|line| line.actions)
     }
 
-    /// The same, and whether it is optional.
+    /// The same, with their aim and marks.
     pub fn parse_fault_line(&self, line: &str) -> Result<FaultLine, FaultError> {
         crate::file::parse_fault(line, &self.members).map(|line| self.as_its_version_meant(line))
     }

@@ -16,11 +16,12 @@ impl Episode {
     pub fn outline(&self) -> Self {
         let mut restarts = BTreeMap::new();
         for fault in self.branches.iter().flat_map(|branch| &branch.faults) {
-            if let Some(member) = fault.action.started_member() {
+            for member in fault.started_members() {
                 restarts.entry(member).or_insert(fault);
             }
         }
         let mut faults: Vec<Fault> = restarts.into_values().cloned().collect();
+        faults.dedup();
         faults.sort_by_key(|fault| fault.at_ns);
         let outline =
             |branch: &Branch| Branch { name: branch.name.clone(), faults: std::mem::take(&mut faults), ..*branch };

@@ -229,7 +229,6 @@ impl SweepAction {
         let is_sound = action.condition().is_some() && action.undoing(latency_ns).is_none();
         let hit = match action.plain() {
             Action::Partition(partition) => partition.cut_off(),
-            Action::Aimed(_) => Vec::new(),
             _ => action.members().into_iter().take(1).collect(),
         };
         (!is_sound).then_some((kind, hit))
@@ -244,7 +243,7 @@ impl SweepAction {
         }
     }
 
-    fn is_of_a_link(self) -> bool {
+    pub(crate) fn is_of_a_link(self) -> bool {
         matches!(self, Self::Link | Self::Jitter | Self::Duplicate | Self::Bandwidth | Self::Mtu | Self::BlackHole)
     }
 
@@ -269,6 +268,11 @@ impl Span {
         std::iter::once(fault.clone()).chain(self.also.iter().filter_map(for_other))
     }
 
+    /// Its end, for each member of the zone.
+    pub fn ends(&self) -> impl Iterator<Item = Fault> {
+        self.end.iter().flat_map(|end| self.for_each_member(end))
+    }
+
     /// Its start, for each member of the zone.
     pub fn starts(&self) -> impl Iterator<Item = Fault> {
         self.for_each_member(&self.start)
@@ -284,7 +288,9 @@ impl Span {
         self.for_each_member(&self.start).all(|start| self.is_apart(&start, episode))
     }
 
-    fn is_apart(&self, Fault { at_ns, action, .. }: &Fault, episode: &Episode) -> bool {
+    /// An aimed fault may not choose the same member at all. So where one of two is aimed, only their starts and ends must
+    /// keep apart, and the run has a random fault give way to one that is in force.
+    fn is_apart(&self, start @ Fault { at_ns, action, .. }: &Fault, episode: &Episode) -> bool {
         if episode.hits_spared(action) {
             return false;
         } else if matches!(action, Action::Add(_)) {
@@ -292,13 +298,48 @@ impl Span {
         }
         let mut in_force = InForce::default();
         for own in episode.faults.iter().take_while(|own| own.at_ns <= self.end_ns()) {
-            if own.at_ns >= *at_ns && own.action.clashes_with(action) {
+            if own.at_ns >= *at_ns && own.clashes_with(start) {
                 return false;
-            } else if own.action.target() == action.target() {
+            } else if own.aim.is_none() && start.aim.is_none() && own.action.target() == action.target() {
                 in_force.apply(&own.action, ());
             }
         }
         !in_force.beside(action).any(|own| own.clashes_with(action))
+    }
+
+    /// Whether the run can keep it from the episode's own faults, since one of any two that may meet is aimed.
+    fn may_give_way(&self, episode: &Episode) -> bool {
+        let is_plain = |own: &Fault| own.aim.is_none() && own.clashes_with(&self.start);
+        let may_meet = self.start.aim.is_none() && episode.faults.iter().any(is_plain);
+        self.also.is_empty() && !may_meet && !episode.hits_spared(&self.start.action)
+    }
+
+    /// Joins each fault with its end. One that has no id is joined with a recovery action that has none, unless another
+    /// fault has replaced it by then.
+    pub fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Self> {
+        let mut spans = Vec::<Self>::new();
+        for fault @ Fault { action, .. } in faults {
+            let is_undone = |span: &Self| span.end.is_none() && action.undoes(&span.start.action, latency_ns);
+            let is_own = |span: &&mut Self| span.end.is_none() && fault.is_end_of(&span.start);
+            let is_last = |span: &&mut Self| match (&span.start.action, action) {
+                _ if span.start.aim.is_some() => false,
+                (Action::Add(_), _) | (_, Action::Remove(_)) => span.start.id.is_none() && is_undone(span),
+                (earlier, _) => earlier.clashes_with(action),
+            };
+            let ended = match (fault.is_end, fault.id, &fault.aim) {
+                (true, Some(_), _) => spans.iter_mut().rfind(is_own),
+                (true, None, _) => spans.iter_mut().filter(|span| span.start.id.is_none()).find(is_own),
+                (false, None, None) => {
+                    spans.iter_mut().rfind(is_last).filter(|it| it.start.id.is_none() && is_undone(it))
+                }
+                (false, ..) => None,
+            };
+            match ended {
+                Some(span) => span.end = Some(fault.clone()),
+                None => spans.push(Self::new(fault.clone(), None)),
+            }
+        }
+        spans
     }
 
     /// The faults of spans that are in the order of their starts, in time order.
@@ -464,44 +505,53 @@ impl Sweep {
 
     /// Generates a fault to follow `earlier`, or to come after `from_ns`, unless the episode's own leave no room for one.
     pub fn draw(&self, random: &mut Rand64, earlier: &[Span], from_ns: u64, episode: &Episode) -> Option<Span> {
-        let draw = || {
+        let mut next_best = None;
+        for _ in 0..if self.actions.is_empty() { 0 } else { MAX_DRAWS } {
             let member = self.members[below(random, self.members.len())];
-            let action = self.action(random, member, episode);
-            let at_ns = self.room_from_ns(earlier, &action).max(from_ns) + time_within(random, self.gap_ns());
-            let undoing = |action| Fault::drawn_undoing(at_ns + time_within(random, self.lasting_ns), action);
-            let end = action.undoing(episode.latency_ns).map(undoing);
-            self.span(Fault::drawn(at_ns, action), end, episode)
-        };
-        std::iter::repeat_with(draw)
-            .take(if self.actions.is_empty() { 0 } else { MAX_DRAWS })
-            .find(|span| span.spares(episode))
+            let fault = self.fault(random, member, episode);
+            let at_ns = self.room_from_ns(earlier, &fault).max(from_ns) + time_within(random, self.gap_ns());
+            let lasts = fault.end_at(0, episode.latency_ns).is_some();
+            let end_ns = lasts.then(|| at_ns + time_within(random, self.lasting_ns));
+            let span = self.span(earlier, Fault { at_ns, ..fault }, end_ns, episode);
+            if span.spares(episode) {
+                return Some(span);
+            }
+            next_best = next_best.or_else(|| span.may_give_way(episode).then_some(span));
+        }
+        next_best
     }
 
-    /// A fault that it has generated, for all the members that this hits.
-    pub fn span(&self, start: Fault, end: Option<Fault>, episode: &Episode) -> Span {
+    /// A fault that it has generated to follow `earlier`, with its id and its end, for all the members that this hits.
+    pub fn span(&self, earlier: &[Span], start: Fault, end_ns: Option<u64>, episode: &Episode) -> Span {
         let also =
             start.action.member().into_iter().flat_map(|member| self.hit_with(member, episode).skip(1)).collect();
+        let others = earlier.iter().map(|span| &span.start).chain(&episode.faults).filter(|other| other.drawn);
+        let start = Fault { id: end_ns.map(|_| Fault::next_id(others)), ..start };
+        let end = end_ns.and_then(|end_ns| start.end_at(end_ns, episode.latency_ns));
         // Only the run can tell how long a shutdown lasts, and so whether there is room after one.
         let shuts_down = self.actions.iter().any(|kind| matches!(kind, SweepAction::Shutdown | SweepAction::Reboot));
         Span { start: Fault { overlap: shuts_down.then_some(self.overlap), ..start }, end, also }
     }
 
-    /// From when an action can follow `earlier`, with no more than `overlap` in force and none of them replaced.
-    pub fn room_from_ns(&self, earlier: &[Span], action: &Action) -> u64 {
+    /// From when a fault can follow `earlier`, with no more than `overlap` in force and none of them replaced.
+    pub fn room_from_ns(&self, earlier: &[Span], fault: &Fault) -> u64 {
         let mut ends: Vec<_> = earlier.iter().map(Span::end_ns).collect();
         ends.sort_unstable();
         let one_too_many = ends.iter().rev().nth(usize::from(self.overlap) - 1).copied();
-        let waits = earlier.iter().map(|span| match span.start.action.clashes_with(action) {
+        // An aimed stop passes over the members that an earlier one holds.
+        let passes_over =
+            |earlier: &Fault| fault.aim.is_some() && [earlier, fault].iter().all(|it| it.action.stops_or_starts());
+        let waits = earlier.iter().map(|span| match !passes_over(&span.start) && span.start.clashes_with(fault) {
             true => span.end_ns(),
             false => span.start.at_ns,
         });
         waits.chain(one_too_many).max().unwrap_or(0)
     }
 
-    /// Generates an action that hits this member, which must be one of `members`.
+    /// Generates a fault that hits this member, which must be one of `members`, or else is aimed. It has no time yet.
     ///
     /// If the file or a guest may set the same thing, it is added to that, so that its recovery action leaves what it found.
-    pub fn action(&self, random: &mut Rand64, member: u16, episode: &Episode) -> Action {
+    pub fn fault(&self, random: &mut Rand64, member: u16, episode: &Episode) -> Fault {
         let kind = self.actions[below(random, self.actions.len())];
         let (members, member) = (self.firsts(kind, episode), self.first_with(member, episode));
         let member = if members.contains(&member) { member } else { members[below(random, members.len())] };
@@ -518,20 +568,11 @@ impl Sweep {
         // Shrinking may turn a fault on another member, so any fault of the kind counts.
         let is_shared = episode.guest_faults || episode.faults.iter().any(|own| own.action.is_like(&action));
         match (action.condition().filter(|_| is_shared), &mut action) {
-            (Some(condition), _) => return Action::Add(condition),
+            (Some(condition), _) => return Fault::drawn(0, Action::Add(condition)),
             (None, Action::Link(link)) => link.latency_ns += episode.latency_ns,
             _ => {}
         }
-        action
-    }
-
-    /// Whether the action is of one of its `actions`, and for one of its `processes` or `paths` if it names any.
-    pub fn could_draw(&self, action: &Action, latency_ns: u64) -> bool {
-        SweepAction::of(action, latency_ns).is_some_and(|(kind, _)| self.actions.contains(&kind))
-            && action.aimed().is_some() == (self.aim != SweepAim::default() || action.name() == "run")
-            && !matches!(action, Action::Signal(signalling) if !self.processes.contains(&signalling.process))
-            && !matches!(action, Action::Corrupt(corrupt) if !self.paths.contains(&corrupt.path))
-            && !matches!(action.plain(), Action::Disk(it) if it.path.as_ref().map_or(!self.disk_paths.is_empty(), |path| !self.disk_paths.contains(path)))
+        Fault::drawn(0, action)
     }
 }
 

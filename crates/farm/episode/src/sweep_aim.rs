@@ -1,8 +1,12 @@
 //! Generating faults whose targets are chosen when they come due.
 
 use crate::{
-    Action, Aimed, CHOSEN, Deed, Episode, Group, Invalid, OTHERS, Pick, PodAction, Pods, Portion, Quarry, Sweep,
-    SweepAction, fault, sweep::Draw, validate::require,
+    Action, Aim, CHOSEN, Episode, Fault, Group, Invalid, OTHERS, Pick, PodAction, Pods, Portion, Run, Sweep,
+    SweepAction,
+    fault::{self, Kind},
+    limits::MAX_FAULTS,
+    sweep::Draw,
+    validate::require,
 };
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
@@ -26,7 +30,7 @@ impl Sweep {
         [Delete, Evict, Kill, Freeze, Partition, Link]
     };
 
-    /// The [titles](Aimed::title) that its faults of a kind can have. There are none if those name their members.
+    /// The [titles](Fault::title) that its faults of a kind can have. There are none if those name their members.
     pub fn titles(&self, kind: SweepAction, episode: &Episode) -> BTreeSet<String> {
         match kind {
             _ if !self.aim.pods.is_empty() => self.aim.pods.iter().cloned().collect(),
@@ -41,14 +45,16 @@ impl Sweep {
     /// For each pick that a kind of fault can have, the members to choose from.
     fn groups(&self, kind: SweepAction, episode: &Episode, fits: impl Fn(&crate::Member) -> bool) -> Vec<Group> {
         let group = |pick: &Pick| {
-            let mut among = self.members_for(kind, episode);
-            among.retain(|member| {
-                let member = &episode.members[usize::from(*member)];
-                fits(member) && pick.role.iter().all(|role| member.roles.contains_key(role))
-            });
-            let count = if pick.role.is_some() { 1 } else { pick.portion.of(among.len()) };
-            let is_possible = pick.portion.of(among.len()) > 0 && count + kind.members_needed() - 1 <= among.len();
-            is_possible.then(|| Group { pick: pick.clone(), among })
+            let member = |index: &u16| &episode.members[usize::from(*index)];
+            let members = self.members_for(kind, episode).into_iter().filter(|index| fits(member(index)));
+            let (among, rest) =
+                members.partition(|index| pick.role.iter().all(|it| member(index).roles.contains_key(it)));
+            let group = Group { pick: pick.clone(), among, rest };
+            let is_possible = !group.among.is_empty()
+                && pick.portion.of(group.among.len()) > 0
+                && group.least_chosen() + kind.members_needed() - 1 <= group.all().count()
+                && !(kind.is_of_a_link() && group.links() > MAX_FAULTS);
+            is_possible.then_some(group)
         };
         self.aim.picks.iter().filter_map(group).collect()
     }
@@ -60,28 +66,28 @@ impl Sweep {
         kind: SweepAction,
         member: u16,
         episode: &Episode,
-    ) -> Option<Action> {
+    ) -> Option<Fault> {
         if self.aim == SweepAim::default() && kind != SweepAction::Run {
             return None;
         }
         let seed = Some(random.rand_range(0..1000) as u32);
         let stand_ins = Self { members: vec![CHOSEN, OTHERS], ..self.clone() };
         let mut draw = Draw { kind, member: CHOSEN, sweep: &stand_ins, random };
-        let at = if let Some(action) = PodAction::drawn_by(kind).filter(|_| !self.aim.pods.is_empty()) {
+        let (action, group) = if let Some(action) = PodAction::drawn_by(kind).filter(|_| !self.aim.pods.is_empty()) {
             let pick = if self.aim.picks.is_empty() { Portion::One } else { draw.one_of(&self.aim.picks).portion };
-            Quarry::Pods(fault::pods::draw(draw, action, pick))
+            (Action::Pods(fault::pods::draw(draw, action, pick).into()), None)
         } else if kind == SweepAction::Run {
             let name = *draw.one_of(&Vec::from_iter(episode.members[usize::from(member)].actions.keys()));
             let mut groups = self.groups(kind, episode, |member| member.actions.contains_key(name));
-            groups.extend(groups.is_empty().then(|| Group { pick: Pick::ALL, among: vec![member] }));
+            groups.extend(groups.is_empty().then(|| Group { pick: Pick::ALL, among: vec![member], rest: Vec::new() }));
             let group = draw.one_of(&groups).clone();
-            let deed = Deed::run(name, group.among.iter().map(|it| &episode.members[usize::from(*it)].actions[name]));
-            Quarry::Members { group, deed }
+            let run = Run::of(name, group.among.iter().map(|it| &episode.members[usize::from(*it)].actions[name]));
+            (Action::Run(run), Some(group))
         } else {
             let group = draw.one_of(&self.groups(kind, episode, |_| true)).clone();
-            Quarry::Members { group, deed: Deed::Fault(draw.plain()) }
+            (draw.plain(), Some(group))
         };
-        Some(Action::Aimed(Box::new(Aimed { at, seed })))
+        Some(Fault { aim: Some(Aim::new(group, seed, std::slice::from_ref(&action))), ..Fault::drawn(0, action) })
     }
 
     /// Its members must be the episode's.
@@ -136,7 +142,7 @@ impl Sweep {
             self.aim.picks.is_empty() || kind != Bridge && !self.groups(kind, episode, |_| true).is_empty(),
             "pick",
             "{name} cannot be used with this `pick`",
-            "a minority needs three members, a network's fault needs some that are not picked, and `bridge` takes no `pick`"
+            "a minority needs three members, a network's fault needs some that are not picked, a link's may come to {MAX_FAULTS} links, and `bridge` takes no `pick`"
         );
         Ok(())
     }

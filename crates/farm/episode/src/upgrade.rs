@@ -67,9 +67,11 @@ impl Episode {
         if (2..=3).contains(&version) {
             self.upgrade_from_version_3();
         }
-        if (2..FORMAT_VERSION).contains(&version) {
+        if (2..=4).contains(&version) {
             self.forget_default_graces();
             self.upgrade_from_version_4();
+        }
+        if (2..FORMAT_VERSION).contains(&version) {
             (self.version, self.upgraded_from) = (FORMAT_VERSION, self.upgraded_from.or(Some(version)));
         }
     }
@@ -94,7 +96,9 @@ impl Episode {
         (self.upgraded_from, self.default_duration, self.contents) = (None, false, None);
         self.members.iter_mut().flat_map(|member| &mut member.service).for_each(|service| service.has_ports = false);
         for fault in self.branches.iter_mut().flat_map(|branch| &mut branch.faults).chain(&mut self.faults) {
-            (fault.drawn, fault.overlap) = (false, None);
+            (fault.drawn, fault.overlap, fault.id) = (false, None, None);
+            fault.is_end &= fault.aim.is_some();
+            fault.aim.iter_mut().flat_map(|aim| &mut aim.group).for_each(|group| group.rest.clear());
         }
         self.forget_default_graces();
         for service in self.members.iter_mut().flat_map(|member| &mut member.service) {

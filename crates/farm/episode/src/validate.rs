@@ -181,7 +181,7 @@ impl Episode {
             return Err(Invalid::new("at", message, "move it later, or make it a top-level [[fault]]"));
         }
         self.check_within_limit("at", fault.at_ns)?;
-        fault.action.validate(self.members.len())
+        fault.validate(self.members.len())
     }
 
     fn check_within_limit(&self, key: &'static str, at_ns: u64) -> Result<(), Invalid> {

@@ -3,7 +3,7 @@
 
 use crate::{Reach, run::met};
 use lockstep_api::{DrawnFaults, word};
-use lockstep_episode::{Action, Disk, Episode, Fault, Partition, SweepAction};
+use lockstep_episode::{Action, Disk, Episode, Fault, Partition, Span};
 use lockstep_record::{Outcome, Record, UnmetNeed};
 
 /// Adds a run's random faults, by their kind and their process, path or port.
@@ -16,7 +16,7 @@ pub fn note<'a>(
 ) {
     let met = met(episode, record);
     for fault in faults {
-        let Some((kind, members)) = SweepAction::of(&fault.action, episode.latency_ns) else { continue };
+        let Some((kind, members)) = fault.kind(episode.latency_ns) else { continue };
         let (name, is_used) = match fault.action.plain() {
             Action::Signal(signalling) => (format!("{} {}", word(kind), signalling.process), true),
             Action::Corrupt(corrupt) => (format!("{} {}", word(kind), corrupt.path), true),
@@ -26,21 +26,25 @@ pub fn note<'a>(
             Action::Disk(Disk { path: Some(path), .. }) => (format!("{} {path}", word(kind)), true),
             Action::Partition(_) | Action::Link(_) => (word(kind), !met_no_packet(fault, episode, record)),
             // A record does not say whose `run` or `undo` never ended, so only a run that missed nothing has tested one.
-            Action::Aimed(aimed) if kind == SweepAction::Run => {
-                (format!("{} {}", word(kind), aimed.title()), record.outcome != Some(Outcome::Untried))
-            }
-            Action::Aimed(aimed) if !aimed.is_by_chance_alone() => (format!("{} {}", word(kind), aimed.title()), true),
+            Action::Run(run) => (format!("{} {}", word(kind), run.name), record.outcome != Some(Outcome::Untried)),
+            Action::Pods(pods) => (format!("{} {}", word(kind), pods.labels), true),
             _ => (word(kind), true),
         };
         for member in members {
             reach.note_fault(&episode.members[usize::from(member)].name, &name, is_used && met(fault));
         }
-        drawn.note(name, is_used && met(fault));
+        // A role could be wrong too, whatever else the fault names.
+        let pick =
+            fault.group().map(|group| &group.pick).filter(|it| it.role.is_some() && fault.action.name() != "run");
+        pick.into_iter().for_each(|pick| drawn.note(format!("{} {pick}", word(kind)), is_used && met(fault)));
+        if pick.is_none() || name != word(kind) {
+            drawn.note(name, is_used && met(fault));
+        }
     }
 }
 
 fn met_no_packet(fault: &Fault, episode: &Episode, record: &Record) -> bool {
-    let line = || fault.action.to_line(&Vec::from_iter(episode.members.iter().map(|member| member.name.clone())));
+    let line = || fault.to_line(&Vec::from_iter(episode.members.iter().map(|member| member.name.clone())));
     record
         .unmet_needs
         .iter()
@@ -56,7 +60,7 @@ pub fn drawn_faults(episode: &Episode, branch: Option<u32>, record: &Record) -> 
     }
     let own = branch.into_iter().flat_map(|index| &episode.branches[index as usize].faults);
     let faults = Vec::from_iter(episode.faults.iter().chain(own).filter(|fault| fault.drawn).cloned());
-    let spans = crate::run::pair(&faults, episode.latency_ns);
+    let spans = Span::pair(&faults, episode.latency_ns);
     note(&mut drawn, &mut reach, spans.iter().map(|span| &span.start), episode, record);
     record.outcome.into_iter().filter(|_| !faults.is_empty()).for_each(|outcome| reach.note_outcome(outcome));
     (drawn, reach)

@@ -1,7 +1,7 @@
 //! The edits of a failed run's faults that `shrink` and `why` make.
 //!
 //! None makes a plan harsher, since a correct program may fail that too: no fault lasts longer, no faults come to overlap,
-//! and nothing that was given time to stop loses it.
+//! and nothing that was given time to stop loses it. That holds for each member that an aimed fault might choose.
 
 use lockstep_episode::{Action, Fault, InForce, Signal, Span};
 
@@ -9,16 +9,19 @@ use lockstep_episode::{Action, Fault, InForce, Signal, Span};
 pub fn keep(spans: &[Span], latency_ns: u64, stays: impl Fn(usize) -> bool) -> (Vec<usize>, Vec<Span>) {
     // Without a graceful stop, what came while its member was down would be a power loss or a crash.
     let starts_again = |action: &Action| action.powers_on() || matches!(action, Action::Relaunch { .. });
-    let stop = |nth: usize| match &spans[nth].start.action {
-        Action::Shutdown(it) if !it.reboots => Some((nth, first_ns(spans, nth, Action::powers_on))),
-        Action::Signal(it) if it.signal == Signal::TERM => Some((nth, first_ns(spans, nth, starts_again))),
-        _ => None,
+    let stop = |nth: usize, action: Action| {
+        let is_shutdown = matches!(&action, Action::Shutdown(it) if !it.reboots);
+        let is_graceful = is_shutdown || matches!(&action, Action::Signal(it) if it.signal == Signal::TERM);
+        let is_start = if is_shutdown { Action::powers_on } else { starts_again };
+        let later = is_graceful.then(|| sure_after(spans, nth, latency_ns))?;
+        Some((nth, action.member(), first_ns(later.map(|(fault, action)| (fault.at_ns, action)), &action, is_start)))
     };
-    let shutdowns = Vec::from_iter((0..spans.len()).filter(|nth| !stays(*nth)).filter_map(stop));
+    let stops = |nth: usize| actions(&spans[nth].start, latency_ns).filter_map(move |action| stop(nth, action));
+    let shutdowns = Vec::from_iter((0..spans.len()).filter(|nth| !stays(*nth)).flat_map(stops));
     let found_it_off = |nth: usize| {
         let Fault { at_ns, action, .. } = &spans[nth].start;
-        let is_during = |(shutdown, until_ns): &(usize, u64)| {
-            *shutdown < nth && at_ns <= until_ns && spans[*shutdown].start.action.member() == action.member()
+        let is_during = |(shutdown, member, until_ns): &(usize, _, u64)| {
+            *shutdown < nth && at_ns <= until_ns && *member == action.member()
         };
         matches!(action, Action::Kill { .. } | Action::Restart { .. } | Action::Crash { .. } | Action::Relaunch { .. })
             && shutdowns.iter().any(is_during)
@@ -27,20 +30,42 @@ pub fn keep(spans: &[Span], latency_ns: u64, stays: impl Fn(usize) -> bool) -> (
     let mut kept = Vec::from_iter(places.iter().map(|nth| spans[*nth].clone()));
     // The last goes first, since its `heal` serves the earlier ones too.
     for (nth, place) in places.iter().enumerate().rev() {
-        if let Some(ending) = ending(spans, *place, latency_ns).filter(|it| it.at_ns < until_ns(&kept, nth, latency_ns))
-        {
-            let start = &kept[nth].start.action;
-            let own = start.undoing(latency_ns).filter(|_| !ending.action.undoes(start, latency_ns));
-            let action = own.unwrap_or_else(|| match ending.action {
-                Action::Wipe(_) | Action::Readdress(_) | Action::Restart { .. } if let Action::Signal(it) = start => {
-                    Action::Relaunch { member: it.member }
-                }
-                _ => ending.action.clone(),
-            });
-            kept[nth].end = Some(Fault { action, optional: true, ..ending });
-        }
+        let lost_ending = |action: Action| {
+            let kept_ns = ending(&kept, nth, &action, latency_ns).map_or(u64::MAX, |it| it.at_ns);
+            Some((ending(spans, *place, &action, latency_ns).filter(|it| it.at_ns < kept_ns)?, action))
+        };
+        let mut lost = Vec::from_iter(actions(&spans[*place].start, latency_ns).filter_map(lost_ending));
+        lost.sort_by_key(|(ending, _)| ending.at_ns);
+        let Some(((ending, start), others)) = lost.split_first() else { continue };
+        let span = &mut kept[nth];
+        span.end = span.start.end_at(ending.at_ns, latency_ns).filter(|_| span.start.aim.is_some()).or_else(|| {
+            span.also.extend(others.iter().filter_map(|(_, action)| action.member()));
+            Some(Fault { action: recovery(start, &ending.action, latency_ns), optional: true, ..ending.clone() })
+        });
+        own_end(&mut kept, nth);
     }
     (places, kept)
+}
+
+/// What stands in for the action that ended a fault.
+fn recovery(start: &Action, ending: &Action, latency_ns: u64) -> Action {
+    let boots = ending.boots_anew() || matches!(ending, Action::Restart { .. });
+    match start.undoing(latency_ns).filter(|_| !ending.undoes(start, latency_ns)) {
+        Some(own) => own,
+        None if boots && let Action::Signal(it) = start => Action::Relaunch { member: it.member },
+        None => ending.clone(),
+    }
+}
+
+/// Makes an end that a fault has just been given that fault's own. Only an id can tell an aimed fault from one like it.
+pub fn own_end(spans: &mut [Span], nth: usize) {
+    let next_id = Fault::next_id(spans.iter().map(|span| &span.start));
+    let Span { start, end: Some(end), .. } = &mut spans[nth] else { return };
+    start.id = start.id.or(end.aim.as_ref().map(|_| next_id));
+    (end.id, end.is_end) = (start.id, start.id.is_some());
+    if end.is_end {
+        (end.drawn, end.by_caller) = (start.drawn, start.by_caller);
+    }
 }
 
 /// Has a fault end sooner. A member that was shut down then boots once it is off, and not at that very time.
@@ -64,17 +89,21 @@ pub fn shift(spans: &mut [Span], old_ns: u64, new_ns: u64) {
 }
 
 /// Whether the same faults, in the same order, are harsher at their new times.
-pub fn is_harsher(before: &[Span], after: &[Span], latency_ns: u64) -> bool {
-    (0..before.len().min(after.len())).any(|nth| {
-        let [(lasted_ns, overlapped, had_ns), (lasts_ns, overlaps, has_ns)] = [before, after].map(|spans| {
+pub fn is_harsher(before: &[Span], edited: &[Span], latency_ns: u64) -> bool {
+    (0..before.len().min(edited.len())).any(|nth| {
+        let [(lasted_ns, overlapped, had_ns), (lasts_ns, overlaps, has_ns)] = [before, edited].map(|spans| {
             let (from_ns, until_ns) = (spans[nth].start.at_ns, until_ns(spans, nth, latency_ns));
             let since = |at_ns: u64| if at_ns == u64::MAX { at_ns } else { at_ns.saturating_sub(from_ns) };
             let overlaps = spans[nth + 1..].iter().take_while(|later| later.start.at_ns < until_ns).count();
-            let grace_ns =
-                grace_ns(&spans[nth].start.action).map(|most| most.min(since(first_ns(spans, nth, is_abrupt))));
+            let later =
+                || after(spans, nth).flat_map(|it| actions(&it, latency_ns).map(move |action| (it.at_ns, action)));
+            let left_ns = |action: Action| Some(grace_ns(&action)?.min(since(first_ns(later(), &action, is_abrupt))));
+            let grace_ns = Vec::from_iter(actions(&spans[nth].start, latency_ns).map(left_ns));
             (since(until_ns), overlaps, grace_ns)
         });
-        lasts_ns > lasted_ns || overlaps > overlapped || has_ns < had_ns
+        lasts_ns > lasted_ns
+            || overlaps > overlapped
+            || has_ns.iter().zip(&had_ns).any(|(has_ns, had_ns)| has_ns < had_ns)
     })
 }
 
@@ -91,32 +120,43 @@ fn is_abrupt(action: &Action) -> bool {
     action.stops_or_starts() && grace_ns(action).is_none()
 }
 
+fn actions(fault: &Fault, latency_ns: u64) -> impl Iterator<Item = Action> + use<> {
+    fault.possible_actions(latency_ns).into_iter()
+}
+
 /// What happens after a fault's start, in no order.
 fn after(spans: &[Span], nth: usize) -> impl Iterator<Item = Fault> {
     let from_ns = spans[nth].start.at_ns;
     let earlier = spans[..nth].iter().filter(move |span| span.end_ns() > from_ns);
-    let undoings =
-        earlier.chain([&spans[nth]]).flat_map(|span| Span::flatten([span]).into_iter().skip(1 + span.also.len()));
-    undoings.chain(spans[nth + 1..].iter().flat_map(|span| Span::flatten([span])))
+    let undoings = earlier.chain([&spans[nth]]).flat_map(Span::ends);
+    undoings.chain(spans[nth + 1..].iter().flat_map(|span| span.starts().chain(span.ends())))
 }
 
-/// When the first such thing happens to a fault's member after its start.
-fn first_ns(spans: &[Span], nth: usize, is_such: fn(&Action) -> bool) -> u64 {
-    let is_it = |later: &Fault| later.action.member() == spans[nth].start.action.member() && is_such(&later.action);
-    after(spans, nth).filter(is_it).map(|later| later.at_ns).min().unwrap_or(u64::MAX)
+/// The same with each action, but for other aimed faults, which may choose other members.
+fn sure_after(spans: &[Span], nth: usize, latency_ns: u64) -> impl Iterator<Item = (Fault, Action)> {
+    let is_sure = move |later: &Fault| later.aim.is_none() || spans[nth].end.as_ref() == Some(later);
+    let each = move |later: Fault| actions(&later, latency_ns).map(move |action| (later.clone(), action));
+    after(spans, nth).filter(is_sure).flat_map(each)
 }
 
-/// When a fault is over, by its own recovery action or by any other.
+/// When the first such thing happens to an action's member.
+fn first_ns(later: impl Iterator<Item = (u64, Action)>, action: &Action, is_such: fn(&Action) -> bool) -> u64 {
+    let its = later.filter(|(_, later)| later.member() == action.member() && is_such(later));
+    its.map(|(at_ns, _)| at_ns).min().unwrap_or(u64::MAX)
+}
+
+/// When a fault is over, by its own recovery action or by any other, whichever member it has hit.
 pub fn until_ns(spans: &[Span], nth: usize, latency_ns: u64) -> u64 {
-    ending(spans, nth, latency_ns).map_or(u64::MAX, |ending| ending.at_ns)
+    let until_ns = |action| ending(spans, nth, &action, latency_ns).map_or(u64::MAX, |ending| ending.at_ns);
+    actions(&spans[nth].start, latency_ns).map(until_ns).max().unwrap_or(u64::MAX)
 }
 
-/// The fault that ends one: its own recovery action, or any other that does so first.
-fn ending(spans: &[Span], nth: usize, latency_ns: u64) -> Option<Fault> {
-    let Span { start, end, .. } = &spans[nth];
+/// The fault that ends what one has come to: its own recovery action, or any other that does so first.
+fn ending(spans: &[Span], nth: usize, action: &Action, latency_ns: u64) -> Option<Fault> {
+    let end = &spans[nth].end;
     let begun = end.as_ref().map_or(spans.len(), |end| spans.partition_point(|span| span.start.at_ns <= end.at_ns));
-    let others =
-        after(&spans[..begun.max(nth + 1)], nth).filter(|later| ends(&later.action, &start.action, latency_ns));
+    let others = sure_after(&spans[..begun.max(nth + 1)], nth, latency_ns);
+    let others = others.filter(|(_, later)| ends(later, action, latency_ns)).map(|(fault, _)| fault);
     end.clone().into_iter().chain(others).min_by_key(|fault| fault.at_ns)
 }
 

@@ -1,7 +1,7 @@
 //! Runs: what a search asks for, and what it remembers of each.
 
 use lockstep_api::{ClusterId, FailureKind, Finding, NoVerdictKind, WholePlan};
-use lockstep_episode::{Action, Episode, Fault, ForkPoint, Span};
+use lockstep_episode::{Episode, Fault, ForkPoint, Span};
 use lockstep_record::{Cause, EventKind, Notice, Outcome, Record, signs::Sign};
 use serde::{Deserialize, Serialize};
 
@@ -78,7 +78,7 @@ pub struct Run {
 impl Plan {
     /// The plan of an episode with no branches.
     pub fn of(episode: &Episode) -> Self {
-        let spans = pair(&episode.faults, episode.latency_ns);
+        let spans = Span::pair(&episode.faults, episode.latency_ns);
         Self { seed: episode.seed, date_ns: None, spans, forks: episode.as_branch.clone() }
     }
 
@@ -149,7 +149,7 @@ impl Run {
 
     /// Adds the episode's own faults to those that were generated.
     pub fn with_faults_of(mut self, episode: &Episode) -> Self {
-        self.plan.spans.splice(..0, pair(&episode.faults, episode.latency_ns));
+        self.plan.spans.splice(..0, Span::pair(&episode.faults, episode.latency_ns));
         self.plan.spans.sort_by_key(|span| span.start.at_ns);
         self
     }
@@ -184,24 +184,6 @@ impl Run {
     }
 }
 
-/// Joins each fault with its recovery action, unless another has replaced it by then.
-pub fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
-    let mut spans = Vec::<Span>::new();
-    for fault in faults {
-        let last = spans.iter_mut().rfind(|Span { start, end, .. }| match (&start.action, &fault.action) {
-            (Action::Add(_), _) | (_, Action::Remove(_)) => {
-                end.is_none() && fault.action.undoes(&start.action, latency_ns)
-            }
-            _ => start.action.clashes_with(&fault.action),
-        });
-        match last.filter(|span| span.end.is_none() && fault.action.undoes(&span.start.action, latency_ns)) {
-            Some(span) => span.end = Some(fault.clone()),
-            None => spans.push(Span::new(fault.clone(), None)),
-        }
-    }
-    spans
-}
-
 /// The lines of a member that were noted as feedback signals.
 pub fn lines(record: &Record, member: u16) -> &[Sign] {
     let member = record.members.get(usize::from(member));
@@ -214,12 +196,12 @@ pub fn met<'a>(episode: &Episode, record: &'a Record) -> impl Fn(&Fault) -> bool
     move |fault| fault.at_ns <= end_ns && !did_nothing(fault, record)
 }
 
-fn did_nothing(Fault { at_ns, action, .. }: &Fault, record: &Record) -> bool {
+fn did_nothing(Fault { at_ns, action, aim, .. }: &Fault, record: &Record) -> bool {
     let lists_it = |member: &lockstep_record::MemberRecord| {
         let since = &member.idle_faults[member.idle_faults.partition_point(|idle| idle.at_ns < *at_ns)..];
         since.iter().take_while(|idle| idle.at_ns == *at_ns).any(|idle| idle.action == action.name())
     };
-    if action.aimed().is_some() {
+    if aim.is_some() {
         return record.members.iter().any(lists_it);
     }
     let Some(member) = record.members.get(usize::from(action.member().unwrap_or(0))) else { return false };

@@ -2,7 +2,7 @@
 
 use crate::{Reach, failure, run::Run};
 use lockstep_api::{ClusterId, Coverage, FailureKind, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
-use lockstep_episode::{Aimed, Episode, Fault, Span, Sweep, SweepAction};
+use lockstep_episode::{Episode, Fault, Span, Sweep};
 use lockstep_record::{Record, signs::shape};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -169,7 +169,7 @@ fn name(episode: &Episode, member: u16) -> String {
 
 /// A fault's kind, with each member that it hit, or else with what it aimed at.
 fn hits(episode: &Episode, fault: &Fault) -> Vec<(String, String)> {
-    let Some((kind, members)) = SweepAction::of(&fault.action, episode.latency_ns) else { return Vec::new() };
-    let targets = members.into_iter().map(|member| name(episode, member)).chain(fault.action.aimed().map(Aimed::title));
+    let Some((kind, members)) = fault.kind(episode.latency_ns) else { return Vec::new() };
+    let targets = members.into_iter().map(|member| name(episode, member)).chain(fault.title());
     targets.map(|target| (word(kind), target)).collect()
 }

@@ -1,7 +1,7 @@
 //! Faults that hit one zone stay within one, whoever plays their members. A system may survive a zone's loss and no other.
 
 use itertools::Itertools;
-use lockstep_episode::{Episode, Span, SweepAction};
+use lockstep_episode::{Episode, Span};
 use serde::{Deserialize, Serialize};
 
 /// Each member's zone, or nothing if the faults hit no two members of one.
@@ -10,7 +10,7 @@ pub struct Zones(Vec<Option<String>>);
 
 impl Zones {
     pub fn of(episode: &Episode, spans: &[Span]) -> Self {
-        let hits = spans.iter().flat_map(Span::starts).filter_map(|it| SweepAction::of(&it.action, episode.latency_ns));
+        let hits = spans.iter().flat_map(Span::starts).filter_map(|it| it.kind(episode.latency_ns));
         let hit = hits.flat_map(|(_, members)| members).unique();
         let matter = !hit.filter_map(|member| episode.members[usize::from(member)].zone.as_ref()).all_unique();
         Self(episode.members.iter().filter(|_| matter).map(|member| member.zone.clone()).collect())

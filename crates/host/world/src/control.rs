@@ -9,6 +9,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 /// A fork stop's number is also its lease's id, so they count from above every hold's.
 pub(super) const FORK_STOPS_FROM: u64 = 1 << 48;
+/// No shard has this number.
+const FAULT_VISITOR: (u16, u64) = (u16::MAX, 0);
 
 /// What a shard can ask the whole cluster to stop for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +104,7 @@ impl StopReason {
     /// Whether it makes sense in a cluster of this many members.
     pub fn is_valid(&self, members: usize) -> bool {
         match self {
-            Self::Fault(line, _) => line.actions.iter().all(|action| action.validate(members).is_ok()),
+            Self::Fault(line, _) => line.faults_at(0).all(|fault| fault.validate(members).is_ok()),
             Self::Relay { bytes, .. } => bytes.len() <= lockstep_device::layout::MAX_RELAY_BYTES,
             Self::Succeeded { member, .. }
             | Self::News { member, .. }
@@ -192,6 +194,28 @@ impl Control {
         self.runs_only_for_visitors() && !self.is_paused_by_order && !self.visitors.contains(&(part, channel))
     }
 
+    fn visit(&mut self, visitor: (u16, u64)) {
+        if self.runs_only_for_visitors() {
+            self.visitors.insert(visitor);
+            (self.paused, self.is_paused_by_order) = (false, false);
+        }
+    }
+
+    fn leave(&mut self, visitor: (u16, u64)) {
+        self.paused |= self.visitors.remove(&visitor) && self.visitors.is_empty();
+    }
+
+    /// Lets a paused cluster run until a client's fault has hit. A `pause` holds again afterwards.
+    pub(super) fn visit_for_fault(&mut self) {
+        let is_paused_by_order = self.is_paused_by_order;
+        self.visit(FAULT_VISITOR);
+        self.is_paused_by_order = is_paused_by_order;
+    }
+
+    pub(super) fn leave_after_fault(&mut self) {
+        self.leave(FAULT_VISITOR);
+    }
+
     pub fn is_stopped_for_fork(&self) -> bool {
         !self.fork_stops.is_empty()
     }
@@ -250,15 +274,8 @@ impl Control {
             | StopReason::Relay { .. }
             | StopReason::History { .. }
             | StopReason::CutOff(..) => {}
-            StopReason::Visit { channel } => {
-                if self.runs_only_for_visitors() {
-                    self.visitors.insert((asked.part, channel));
-                    (self.paused, self.is_paused_by_order) = (false, false);
-                }
-            }
-            StopReason::Leave { channel } => {
-                self.paused |= self.visitors.remove(&(asked.part, channel)) && self.visitors.is_empty();
-            }
+            StopReason::Visit { channel } => self.visit((asked.part, channel)),
+            StopReason::Leave { channel } => self.leave((asked.part, channel)),
             StopReason::Commit { resume } => (self.committed, self.paused) = (true, self.paused && !resume),
             StopReason::Pause => (self.paused, self.until_ns) = (true, None),
             StopReason::Resume { until_ns } => {

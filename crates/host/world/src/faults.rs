@@ -8,7 +8,7 @@ use super::{
 };
 use lockstep_device::{DRIFT_SHIFT, Damage, Date, DiskFault, ToGuest};
 use lockstep_episode::{
-    Action, Clock, Computing, Corrupt, Disk, Fault, Link, Reset, Shutdown, Signalling, Throttle, Traffic,
+    Action, Clock, Computing, Corrupt, Disk, Fault, FaultKey, Link, Reset, Shutdown, Signalling, Throttle, Traffic,
     limits::MAX_DURATION_NS, units::format_duration,
 };
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
@@ -17,17 +17,32 @@ const WAS_OFF: &str = "the member was off";
 const NO_EARLIER_DATE: &str = "no date goes back to where the cluster began before 1970";
 
 impl World {
-    pub fn check_fault(&self, action: &Action) -> Result<(), String> {
-        action.validate(self.plan.names.len()).map_err(|invalid| invalid.to_string())
+    pub fn check_fault(&self, fault: &Fault) -> Result<(), String> {
+        fault.validate(self.plan.names.len()).map_err(|invalid| invalid.to_string())
     }
 
     /// The next scheduled fault that is due, for the caller to apply. Take them all at every stop, before its request.
     pub fn due_fault(&mut self, now_ns: u64) -> Option<Fault> {
         self.control.pause_if_due(now_ns);
-        self.redo_due_forks(now_ns);
-        let fault = self.faults.pop_front_if(|fault| fault.at_ns <= now_ns)?;
-        self.lineage.note_fault(fault.clone());
-        Some(fault)
+        loop {
+            self.redo_due_forks(now_ns);
+            let fault = self.faults.pop_front_if(|fault| fault.at_ns <= now_ns)?;
+            self.lineage.note_fault(fault.clone());
+            if !self.holds_back(&Fault { at_ns: now_ns, ..fault.clone() }) {
+                return Some(fault);
+            }
+        }
+    }
+
+    /// A fault has hit, or it or its undoing has had its last effect. Histories count their waits from the latest.
+    pub(super) fn note_effect(&mut self, at_ns: u64) {
+        self.histories.note_fault(at_ns);
+    }
+
+    /// Whether a fault has yet to hit or to have its last effect, or its end has come due and is not over.
+    pub(super) fn are_faults_acting(&self) -> bool {
+        let is_shutting_down = |life: &life::Life| life.shutdown().is_some();
+        self.aiming.acting().next().is_some() || self.aiming.has_late_end() || self.lives.iter().any(is_shutting_down)
     }
 
     /// Every shard applies every fault, as far as it concerns that shard.
@@ -36,7 +51,7 @@ impl World {
         fault @ &Fault { at_ns, ref action, .. }: &Fault,
         source: FaultSource,
     ) -> Option<PowerLoss> {
-        if action.aimed().is_some() {
+        if fault.aim.is_some() {
             self.aim(fault, source);
             return None;
         }
@@ -52,15 +67,16 @@ impl World {
             Some(slot) => self.effect_on_member(slot, action, by, at_ns),
             None => self.effect_of_condition(action, by),
         };
-        let holder = member.filter(|_| action.stops_or_starts()).and_then(|member| self.life(member).holder(action));
+        let holder =
+            member.filter(|_| action.stops_or_starts()).and_then(|member| self.life(member).holder(action, by));
         self.note_fault(action, at_ns);
-        self.histories.note_fault(at_ns);
+        self.note_effect(at_ns);
         self.note_date(action, (at_ns, by));
         if self.plan.part == 0 {
             let text = action.to_line(&self.plan.names);
             self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });
         }
-        let ended = self.put_in_force(action, (at_ns, by));
+        let ended = self.put_in_force(action, (at_ns, by), fault.key());
         self.tell_of_ended(action, (at_ns, by), &ended);
         let effect = match action {
             Action::Heal if ended.is_empty() => Effect::NothingToUndo("there was no partition"),
@@ -123,17 +139,19 @@ impl World {
     }
 
     /// Gives the faults that it ends.
-    fn put_in_force(&mut self, action: &Action, (at_ns, by): Origin) -> Vec<(Action, Origin)> {
+    fn put_in_force(&mut self, action: &Action, (at_ns, by): Origin, key: Option<FaultKey>) -> Vec<(Action, Origin)> {
         let named = action.members().into_iter().filter(|_| action.stops_or_starts() || by == Author::Draw);
-        let stops = Vec::from_iter(named.flat_map(|member| self.upset(member, life::Event::Fault(action, by), at_ns)));
+        let stops =
+            Vec::from_iter(named.flat_map(|member| self.upset(member, life::Event::Fault(action, by, key), at_ns)));
         if action.stops_or_starts() {
             return stops.into_iter().map(|stop| (stop.action, stop.origin)).collect();
         } else if action.clashes_with(&Action::Heal) || self.narrows_a_link(action) {
             self.collect_drops();
         }
-        let ended = self.in_force.apply(action, (at_ns, by));
+        // A `remove` that names no fault leaves those that have ends of their own, if it can.
+        let ended = self.in_force.apply_to_own(action, ((at_ns, by), key), |(_, its)| *its == key);
         ended.iter().for_each(|(earlier, _)| self.note_ended(earlier, at_ns));
-        ended
+        ended.into_iter().map(|(earlier, (origin, _))| (earlier, origin)).collect()
     }
 
     /// No fault ends without a word, unless whoever asked for it has ended it in the usual way.
@@ -243,7 +261,7 @@ impl World {
             | Action::Shutdown(_)
             | Action::Readdress(_)
             | Action::Wipe(_) => Effect::Acted,
-            Action::Aimed(_) | Action::Recover(_) | Action::Partition(_) | Action::Heal | Action::Link(_) => {
+            Action::Run(_) | Action::Pods(_) | Action::Partition(_) | Action::Heal | Action::Link(_) => {
                 unreachable!("it is no fault of a member")
             }
         }
@@ -336,8 +354,8 @@ impl World {
             Action::Throttle(Throttle { by, .. }) => {
                 member.inbox.push(at_ns, &ToGuest::Throttle { percent: (by * 100.0) as u64 })
             }
-            Action::Aimed(_)
-            | Action::Recover(_)
+            Action::Run(_)
+            | Action::Pods(_)
             | Action::Partition(_)
             | Action::Heal
             | Action::Link(_)

@@ -276,7 +276,7 @@ impl World {
     fn state_of_faults(&self, now_ns: u64) -> Faults {
         let (last_ns, now_ns) = (self.histories.last_fault_ns.map(|ns| ns as i64), now_ns as i64);
         match last_ns {
-            _ if !self.faults.is_empty() => Faults::Ongoing,
+            _ if !self.faults.is_empty() || self.are_faults_acting() => Faults::Ongoing,
             Some(last_ns) if self.faults_in_force().any(|(_, (_, by))| by.asks()) => Faults::Held { last_ns, now_ns },
             _ => Faults::Over { last_ns, now_ns },
         }

@@ -50,7 +50,7 @@ pub use verdict::Ending;
 use control::Control;
 use lineage::Lineage;
 use lockstep_device::ToGuest;
-use lockstep_episode::{Action, Branch, Fault, InForce};
+use lockstep_episode::{Branch, Fault, FaultKey, InForce};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -80,10 +80,8 @@ pub struct World {
     /// Those still to come, in order.
     faults: VecDeque<Fault>,
     /// The conditions of links, disks, CPUs and dates.
-    in_force: InForce<life::Origin>,
-    /// The faults that were undone early or left out, whose planned recovery actions must do nothing. Each says whether
-    /// it was random.
-    void: Vec<(Action, bool)>,
+    in_force: InForce<(life::Origin, Option<FaultKey>)>,
+    void: Vec<yielding::Void>,
     /// Of every member of the cluster.
     lives: Vec<life::Life>,
     ledger: ledger::Ledger,

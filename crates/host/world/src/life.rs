@@ -4,7 +4,7 @@
 //! that all shards hear of: each one in a cluster with services, and otherwise only those that a fault caused.
 
 use super::World;
-use lockstep_episode::{Action, Fault, Member};
+use lockstep_episode::{Action, Fault, FaultKey, Member};
 use lockstep_record::FaultSource;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -84,10 +84,12 @@ pub struct Stop {
     pub origin: Origin,
     /// Also those who asked for the same while it was in force.
     pub authors: BTreeSet<Author>,
+    /// Those of all these faults.
+    pub keys: Vec<FaultKey>,
 }
 
 pub enum Event<'a> {
-    Fault(&'a Action, Author),
+    Fault(&'a Action, Author, Option<FaultKey>),
     /// Its kernel has switched itself off.
     WentOff {
         resets: bool,
@@ -168,10 +170,10 @@ impl Life {
     /// Gives the stops that have ended.
     pub fn step(&mut self, event: Event, now_ns: u64) -> Vec<Stop> {
         match event {
-            Event::Fault(action, by) => {
+            Event::Fault(action, by, key) => {
                 self.has_met_draw |= by == Author::Draw;
                 if action.stops_or_starts() {
-                    let ended = self.change_stops(action, by, now_ns);
+                    let ended = self.change_stops(action, by, key, now_ns);
                     self.obey(action, by, now_ns);
                     return ended;
                 }
@@ -205,7 +207,7 @@ impl Life {
         self.stops.extract_if(.., |stop| ends(stop)).collect()
     }
 
-    fn change_stops(&mut self, action: &Action, by: Author, now_ns: u64) -> Vec<Stop> {
+    fn change_stops(&mut self, action: &Action, by: Author, key: Option<FaultKey>, now_ns: u64) -> Vec<Stop> {
         let reaches_it = match action {
             Action::Freeze { .. } | Action::Thaw { .. } => !matches!(self.machine, Machine::Off { .. }),
             Action::Crash { .. } if self.command == Command::Held => false,
@@ -214,8 +216,14 @@ impl Life {
         let ended = self.end_stops(|stop| reaches_it && action.ends(&stop.action) && !stop.is_like(action));
         if let Some(same) = self.stops.iter_mut().find(|stop| stop.is_like(action)) {
             same.authors.insert(by);
+            same.keys.extend(key);
         } else if reaches_it && action.undoing(0).is_some() {
-            self.stops.push(Stop { action: action.clone(), origin: (now_ns, by), authors: [by].into() });
+            self.stops.push(Stop {
+                action: action.clone(),
+                origin: (now_ns, by),
+                authors: [by].into(),
+                keys: Vec::from_iter(key),
+            });
         }
         ended
     }
@@ -384,12 +392,13 @@ impl Life {
         }
     }
 
-    /// Who has taken away what an action might have found, unless the file could have foreseen that: a guest or a client,
-    /// or else a draw of another kind.
-    pub fn holder(&self, action: &Action) -> Option<Author> {
+    /// Who has taken away what an action might have found, unless the file could have foreseen that: a guest, a client or
+    /// a draw. One who asks for the very stop that a draw has made gets what it asked for.
+    pub fn holder(&self, action: &Action, asker: Author) -> Option<Author> {
         let stops = self.stops.iter().flat_map(|stop| Some((*stop.authors.last()?, stop.is_like(action))));
         let holders = stops.chain(self.shutdown().map(|(_, (_, by))| (by, false)));
-        holders.filter(|(by, is_like)| by.asks() || *by == Author::Draw && !is_like).map(|(by, _)| by).max()
+        let counts = |(by, is_like): &(Author, bool)| by.asks() || *by == Author::Draw && !(*is_like && asker.asks());
+        holders.filter(counts).map(|(by, _)| by).max()
     }
 }
 
@@ -401,6 +410,10 @@ impl World {
     pub(super) fn step(&mut self, member: u16, event: Event, now_ns: u64) -> Vec<Stop> {
         self.collect_uptimes(now_ns);
         let (was_absent, command) = (self.is_absent(member), self.life(member).command);
+        let ends_shutdown = matches!(event, Event::WentOff { .. }) && self.life(member).shutdown().is_some();
+        if ends_shutdown || matches!(event, Event::Exited { by_fault: true, .. }) {
+            self.note_effect(now_ns);
+        }
         let ended = self.lives[usize::from(member)].step(event, now_ns);
         if self.life(member).is_running() && self.life(member).command != command {
             self.check_links_at_start(member);
@@ -417,11 +430,15 @@ impl World {
 
     /// All that have yet to be undone.
     pub(super) fn faults_in_force(&self) -> impl Iterator<Item = (&Action, Origin)> {
-        let stops = self.lives.iter().flat_map(|life| &life.stops).map(|stop| (&stop.action, stop.origin));
-        let conditions = self.in_force.noted().map(|(action, origin)| (action, *origin));
+        self.plain_faults_in_force().map(|(action, origin, _)| (action, origin)).chain(self.aiming.in_force())
+    }
+
+    /// Those that a plain action undoes.
+    pub(super) fn plain_faults_in_force(&self) -> impl Iterator<Item = (&Action, Origin, Option<FaultKey>)> {
+        let stops = self.lives.iter().flat_map(|life| &life.stops);
+        let conditions = self.in_force.noted().map(|(action, (origin, key))| (action, *origin, *key));
         conditions
-            .filter(|(action, _)| action.undoing(self.plan.episode.latency_ns).is_some())
-            .chain(stops)
-            .chain(self.aiming.in_force())
+            .filter(|(action, ..)| action.undoing(self.plan.episode.latency_ns).is_some())
+            .chain(stops.map(|stop| (&stop.action, stop.origin, stop.keys.first().copied())))
     }
 }

@@ -59,7 +59,7 @@ impl Lineage {
     pub fn is_since_fork(&self, fault: &Fault) -> bool {
         self.forks.last().is_none_or(|fork| {
             let mut later = self.faults_from(fork.at_ns).iter().skip(fork.after_faults as usize);
-            later.any(|it| it.at_ns == fault.at_ns && it.action == fault.action)
+            later.any(|it| it.at_ns == fault.at_ns && it.is_like(fault))
         })
     }
 

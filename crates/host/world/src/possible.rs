@@ -11,7 +11,7 @@ use lockstep_episode::{
 use lockstep_record::are_countable;
 
 pub(super) fn are_valid<'a>(faults: impl IntoIterator<Item = &'a Fault>, members: usize) -> bool {
-    faults.into_iter().all(|fault| fault.at_ns <= MAX_DURATION_NS && fault.action.validate(members).is_ok())
+    faults.into_iter().all(|fault| fault.at_ns <= MAX_DURATION_NS && fault.validate(members).is_ok())
 }
 
 impl World {
@@ -52,7 +52,7 @@ impl World {
             ("requests", control.is_possible(count)),
             ("events", events.len() <= MAX_EVENTS && events.iter().all(|event| is_member(event.member))),
             ("faults", are_valid(faults, count) && in_force.is_possible(count) && ledger.is_possible(count)),
-            ("faults", void.iter().all(|(action, _)| action.validate(count).is_ok())),
+            ("faults", void.iter().all(|void| void.action.validate(count).is_ok())),
             ("members", lives.len() == count && (0..).zip(lives).all(|(index, life)| life.is_possible(index, count))),
             ("steps", lives.iter().zip(&plan.episode.members).all(|(life, it)| life.has_possible_steps(it, now_ns))),
             ("findings", findings.are_possible(count)),

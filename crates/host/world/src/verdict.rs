@@ -139,11 +139,12 @@ impl World {
         let (episode, life) = (&self.plan.episode, self.life(index));
         // Until the fork, any branch may still restart it.
         let branches = episode.branches.iter().filter(|_| !self.is_branch).flat_map(|branch| &branch.faults);
-        let mut actions = self.faults.iter().chain(branches).map(|fault| &fault.action);
+        let mut planned = self.faults.iter().chain(branches);
         let may_ask = episode.guest_faults || self.control.awaits_caller();
         (may_ask && life.killer().is_some_and(|by| by.asks() || by == Author::Itself))
             || life.shutdown().is_some_and(|(boots, _)| boots)
-            || actions.any(|action| action.started_member() == Some(index))
+            || self.aiming.will_start(index)
+            || planned.any(|fault| fault.started_members().contains(&index))
     }
 
     /// The verdict members, and what has become of their commands.
@@ -244,6 +245,12 @@ impl World {
     }
 
     fn timed_out(&self, judge: Option<u16>) -> Ending {
+        if let Some(fault) = self.fault_that_tests_await().filter(|_| judge.is_none()) {
+            let (line, at) = (fault.to_line(&self.plan.names), format_duration(fault.at_ns));
+            let reason =
+                format!("the fault `{line}` at {at} had not been undone by the limit, so the tests could not go on");
+            return Ending::new(if fault.drawn { Cause::Untried } else { Cause::MissedFault }, reason, None);
+        }
         if let Some((member, what)) = self.awaited().filter(|_| judge.is_none()) {
             let reason = format!("{what} at the limit of {}", format_duration(self.plan.episode.limit_ns));
             return Ending::new(Cause::Limit, reason, member);

@@ -1,13 +1,7 @@
 //! Faults whose targets are chosen when they come due: some of a group of members, or pods.
 
-use super::{Action, Kind, Partition, Target};
-use crate::{
-    Invalid, OwnAction, Pick, Pods, SweepAction,
-    file::{At, Keys},
-    roles::check_name,
-    validate::require,
-};
-use schemars::JsonSchema;
+use super::{Action, Partition};
+use crate::{Invalid, Pick, SweepAction, file::Keys, limits::MAX_FAULTS, roles::check_name, validate::require};
 use serde::{Deserialize, Serialize};
 
 /// In the action of an aimed fault, the index that stands for each member that is chosen.
@@ -15,22 +9,15 @@ pub const CHOSEN: u16 = 30_000;
 /// The one that stands for each of the rest of the group.
 pub const OTHERS: u16 = CHOSEN + 1;
 
-/// A fault whose targets are chosen when it comes due.
+/// How a fault's targets are chosen when it comes due.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
-pub struct Aimed {
-    pub at: Quarry,
+pub struct Aim {
+    /// A fault for pods has none.
+    pub group: Option<Group>,
     /// It alone decides among equals, so a fault that is moved keeps its targets. Without it, the run's seed does.
     pub seed: Option<u32>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Quarry {
-    Members { group: Group, deed: Deed },
-    Pods(Pods),
 }
 
 /// The members to choose from, and how.
@@ -39,69 +26,86 @@ pub enum Quarry {
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub pick: Pick,
+    /// Those that can be chosen.
     pub among: Vec<u16>,
+    /// Those that cannot have the role, and so are always among the others.
+    #[serde(default)]
+    pub rest: Vec<u16>,
 }
 
-/// What happens to the members that are chosen.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Deed {
-    /// In it, the index 30000 stands for them, and 30001 for the rest of the group.
-    #[cfg_attr(feature = "openapi", schema(no_recursion))]
-    Fault(Action),
-    /// One of their own `actions`. It lasts if that has an `undo`.
-    Run { name: String, lasts: bool },
-}
-
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RunTable {
-    pub member: At<String>,
-    /// The name of one of its `actions`.
-    pub action: At<String>,
-}
-
-impl Aimed {
-    /// The members that it may hit, and those that it names beside them.
-    pub(super) fn members_mut(&mut self) -> Vec<&mut u16> {
-        let Quarry::Members { group, deed } = &mut self.at else { return Vec::new() };
-        let named = if let Deed::Fault(action) = deed { action.members_mut() } else { Vec::new() };
-        group.among.iter_mut().chain(named.into_iter().filter(|it| ![CHOSEN, OTHERS].contains(it))).collect()
-    }
-
-    /// Whether it names no role, labels or action of the user's, any of which could be wrong.
-    pub fn is_by_chance_alone(&self) -> bool {
-        matches!(&self.at, Quarry::Members { group, deed: Deed::Fault(_) } if group.pick.role.is_none())
-    }
-
-    /// What it aims at, in a word or two.
-    pub fn title(&self) -> String {
-        match &self.at {
-            Quarry::Members { deed: Deed::Run { name, .. }, .. } => name.clone(),
-            Quarry::Members { group, .. } => group.pick.to_string(),
-            Quarry::Pods(pods) => pods.labels.clone(),
+impl Aim {
+    /// It keeps the rest of its group only if one of the actions has others.
+    pub(crate) fn new(mut group: Option<Group>, seed: Option<u32>, actions: &[Action]) -> Box<Self> {
+        if !actions.iter().any(|action| action.places().contains(&OTHERS)) {
+            group.iter_mut().for_each(|group| group.rest.clear());
         }
+        Box::new(Self { group, seed })
     }
-}
 
-impl Deed {
-    /// `own` has each member's action of that name.
-    pub(crate) fn run<'a>(name: &str, own: impl IntoIterator<Item = &'a OwnAction>) -> Self {
-        Self::Run { name: name.to_owned(), lasts: own.into_iter().any(|action| !action.undo.is_empty()) }
+    pub(super) fn check(&self, action: &Action) -> Result<(), Invalid> {
+        match &self.group {
+            Some(group) => group.check().and_then(|()| group.check_action(action))?,
+            None => require!(matches!(action, Action::Pods(_)), "fault", "the aim has no `group`", "give it one"),
+        }
+        action.ask(|kind| kind.check())
+    }
+
+    pub(super) fn write(&self, action: &Action, keys: &mut Keys, members: &[String]) {
+        match &self.group {
+            Some(group) => {
+                let chosen = match (action, &group.among[..]) {
+                    (Action::Run(_), [member]) if group.pick == Pick::ALL => members[usize::from(*member)].clone(),
+                    _ => group.phrase(members),
+                };
+                let (names, next) = ([members, &[chosen, "others".into()]].concat(), members.len() as u16);
+                action.with(CHOSEN, next).with(OTHERS, next + 1).write(keys, &names);
+            }
+            None => action.write(keys, members),
+        }
+        keys.set_some("seed", self.seed.map(i64::from));
     }
 }
 
 impl Group {
+    pub fn all(&self) -> impl Iterator<Item = u16> {
+        self.among.iter().chain(&self.rest).copied()
+    }
+
     /// As a file names it.
     fn phrase(&self, members: &[String]) -> String {
-        let among = Vec::from_iter(self.among.iter().map(|member| &*members[usize::from(*member)]));
-        format!("{} of {}", self.pick, among.join(", "))
+        let all = Vec::from_iter(self.all().map(|member| &*members[usize::from(member)]));
+        format!("{} of {}", self.pick, all.join(", "))
+    }
+
+    /// The fewest that it chooses if all are up.
+    pub(crate) fn least_chosen(&self) -> usize {
+        if self.pick.role.is_some() { 1 } else { self.pick.portion.of(self.among.len()) }
+    }
+
+    /// How many links join those to the others.
+    pub(crate) fn links(&self) -> usize {
+        self.least_chosen() * self.all().count().saturating_sub(self.least_chosen())
+    }
+
+    /// An aimed fault may come to no more plain ones than a file may have.
+    pub(crate) fn check_size(&self, actions: &[Action]) -> Result<(), Invalid> {
+        let size = |action: &Action| match action {
+            Action::Link(_) if action.places().contains(&OTHERS) => self.links(),
+            _ => self.least_chosen(),
+        };
+        let count: usize = actions.iter().map(size).sum();
+        require!(
+            count <= MAX_FAULTS,
+            "fault",
+            "this fault comes to {count} faults, and the most is {MAX_FAULTS}",
+            "choose fewer members, or use a `partition`"
+        );
+        Ok(())
     }
 
     /// What a fault's action comes to once these are chosen. A condition is added, so that its end leaves all others.
     pub fn fill(&self, action: &Action, chosen: &[u16]) -> Vec<Action> {
-        let others = Vec::from_iter(self.among.iter().copied().filter(|member| !chosen.contains(member)));
+        let others = Vec::from_iter(self.all().filter(|member| !chosen.contains(member)));
         let mut actions = vec![action.clone()];
         if let Action::Partition(Partition { sides, .. }) = &mut actions[0] {
             for side in sides {
@@ -114,7 +118,7 @@ impl Group {
             }
         }
         for (place, members) in [(CHOSEN, chosen), (OTHERS, &others)] {
-            let each = |action: Action| match action.members().contains(&place) {
+            let each = |action: Action| match action.places().contains(&place) {
                 true => members.iter().map(|member| action.with(place, *member)).collect(),
                 false => vec![action],
             };
@@ -128,7 +132,7 @@ impl Group {
         let (Pick { portion, role }, count) = (&self.pick, self.among.len());
         role.iter().try_for_each(|role| check_name("fault", role))?;
         require!(
-            count > 0 && std::collections::BTreeSet::from_iter(&self.among).len() == count,
+            count > 0 && std::collections::BTreeSet::from_iter(self.all()).len() == count + self.rest.len(),
             "fault",
             "the group to choose from is empty, or has a member twice",
             "name each once"
@@ -138,9 +142,9 @@ impl Group {
     }
 
     fn check_action(&self, action: &Action) -> Result<(), Invalid> {
-        let (name, named) = (action.name(), action.members());
+        let (name, named) = (action.name(), action.places());
         require!(
-            !matches!(action, Action::Aimed(_) | Action::Recover(_) | Action::Add(_) | Action::Remove(_))
+            !matches!(action, Action::Add(_) | Action::Remove(_))
                 && !matches!(action, Action::Partition(Partition { replace: true, .. }))
                 && SweepAction::of(action, 0).is_some()
                 && named.contains(&CHOSEN),
@@ -148,7 +152,7 @@ impl Group {
             "this `{name}` cannot choose its target when it comes due",
             "to end a fault that did, give that a `lasting`, or repeat it with `remove = true`"
         );
-        let takes_all = self.pick.role.is_none() && self.pick.portion.of(self.among.len()) == self.among.len();
+        let takes_all = self.pick.role.is_none() && self.least_chosen() == self.all().count();
         require!(
             !takes_all || !named.contains(&OTHERS),
             "fault",
@@ -161,78 +165,22 @@ impl Group {
             "this `{name}` names a member that may be chosen too",
             "write \"others\" for the rest of the group"
         );
-        action.ask(|kind| kind.check())
+        Ok(())
     }
 }
 
 impl Action {
-    fn with(&self, place: u16, member: u16) -> Self {
+    pub(super) fn with(&self, place: u16, member: u16) -> Self {
         let mut copy = self.clone();
         copy.members_mut().into_iter().filter(|it| **it == place).for_each(|it| *it = member);
         copy
     }
 
-    /// The fault that it begins or ends, if that is aimed.
-    pub fn aimed(&self) -> Option<&Aimed> {
-        if let Self::Aimed(aimed) | Self::Recover(aimed) = self { Some(aimed) } else { None }
-    }
-}
-
-impl Kind for Aimed {
-    fn name(&self) -> &'static str {
-        match &self.at {
-            Quarry::Members { deed: Deed::Fault(action), .. } => action.name(),
-            Quarry::Members { .. } => "run",
-            Quarry::Pods(_) => "pods",
-        }
-    }
-
-    fn write(&self, keys: &mut Keys, members: &[String]) {
-        match &self.at {
-            Quarry::Members { group, deed: Deed::Fault(action) } => {
-                let (names, next) = ([members, &[group.phrase(members), "others".into()]].concat(), members.len());
-                action.with(CHOSEN, next as u16).with(OTHERS, next as u16 + 1).write(keys, &names);
-            }
-            Quarry::Members { group, deed: Deed::Run { name, .. } } => keys.set_table("run", |run| {
-                match group.among[..] {
-                    [member] if group.pick == Pick::ALL => run.set_member("member", member, members),
-                    _ => run.set("member", group.phrase(members)),
-                }
-                run.set("action", name.as_str());
-            }),
-            Quarry::Pods(pods) => pods.write(keys),
-        }
-        keys.set_some("seed", self.seed.map(i64::from));
-    }
-
-    fn check(&self) -> Result<(), Invalid> {
-        match &self.at {
-            Quarry::Members { group, deed: Deed::Fault(it) } => group.check().and_then(|()| group.check_action(it)),
-            Quarry::Members { group, deed: Deed::Run { name, .. } } => group.check().and(check_name("run", name)),
-            Quarry::Pods(pods) => pods.check(),
-        }
-    }
-
-    fn target(&self) -> Option<Target> {
-        Some(Target::Aimed)
-    }
-
-    fn undoing(&self, latency_ns: u64) -> Option<Action> {
-        let lasts = match &self.at {
-            Quarry::Members { deed: Deed::Fault(it), .. } => {
-                it.condition().is_some() || it.undoing(latency_ns).is_some()
-            }
-            Quarry::Members { deed: Deed::Run { lasts, .. }, .. } => *lasts,
-            Quarry::Pods(pods) => pods.action.lasts(),
-        };
-        lasts.then(|| Action::Recover(Box::new(self.clone())))
-    }
-
-    fn drawn_as(&self) -> Option<SweepAction> {
-        match &self.at {
-            Quarry::Members { deed: Deed::Fault(action), .. } => action.drawn_as(),
-            Quarry::Members { .. } => Some(SweepAction::Run),
-            Quarry::Pods(pods) => Some(pods.action.drawn_as()),
-        }
+    /// Whether an aimed fault with this action stays in force until it is ended.
+    pub(super) fn lasts_if_aimed(&self, latency_ns: u64) -> bool {
+        matches!(self, Self::Run(run) if run.lasts)
+            || matches!(self, Self::Pods(pods) if pods.action.lasts())
+            || self.condition().is_some()
+            || self.undoing(latency_ns).is_some()
     }
 }

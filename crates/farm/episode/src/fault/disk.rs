@@ -98,7 +98,7 @@ pub fn draw(mut draw: Draw) -> Action {
         SweepAction::Write => Disk { write_ns: draw.delay_ns().max(1000), ..sound },
         SweepAction::Stall => Disk { stall: true, ..sound },
         SweepAction::ReadOnly => Disk { read_only: true, ..sound },
-        _ => Disk { flush_ns: draw.delay_ns(), ..sound },
+        _ => Disk { flush_ns: draw.delay_ns().max(1000), ..sound },
     })
 }
 

@@ -17,6 +17,11 @@ impl<Note> Default for InForce<Note> {
 impl<Note> InForce<Note> {
     /// Takes in the next fault, and gives those that it ends.
     pub fn apply(&mut self, action: &Action, note: Note) -> Vec<(Action, Note)> {
+        self.apply_to_own(action, note, |_| false)
+    }
+
+    /// The same. Of equal conditions that were added, it removes one whose note is its own, if there is any.
+    pub fn apply_to_own(&mut self, action: &Action, note: Note, is_own: impl Fn(&Note) -> bool) -> Vec<(Action, Note)> {
         let Some(target) = action.target() else { return Vec::new() };
         let held = self.0.entry(target).or_default();
         let is_off = held.iter().any(|(earlier, _)| earlier.leaves_off());
@@ -27,12 +32,14 @@ impl<Note> InForce<Note> {
         if !may_repeat && held.iter().any(|(earlier, _)| earlier == action) {
             return Vec::new();
         }
-        let ends = |(earlier, _): &mut (Action, Note)| match action {
+        let is_removed =
+            |earlier: &Action| matches!((action, earlier), (Action::Remove(it), Action::Add(added)) if it == added);
+        let has_own = held.iter().any(|(earlier, note)| is_removed(earlier) && is_own(note));
+        let ends = |(earlier, note): &mut (Action, Note)| match action {
             Action::Add(_) => false,
             Action::Partition(partition) => partition.replace,
-            Action::Remove(removed) => matches!(earlier, Action::Add(added) if added == removed),
+            Action::Remove(_) => is_removed(earlier) && (is_own(note) || !has_own),
             Action::Heal => true,
-            Action::Recover(_) => earlier.aimed() == action.aimed(),
             _ if action.condition().is_some() => !matches!(earlier, Action::Add(_)),
             _ => outage::ends(action, earlier),
         };
@@ -46,7 +53,11 @@ impl<Note> InForce<Note> {
 
     /// Those that have the action's target.
     pub fn beside(&self, action: &Action) -> impl Iterator<Item = &Action> + use<'_, Note> {
-        action.target().and_then(|target| self.0.get(&target)).into_iter().flatten().map(|(held, _)| held)
+        self.noted_beside(action).map(|(held, _)| held)
+    }
+
+    pub fn noted_beside(&self, action: &Action) -> impl Iterator<Item = &(Action, Note)> + use<'_, Note> {
+        action.target().and_then(|target| self.0.get(&target)).into_iter().flatten()
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Action> {

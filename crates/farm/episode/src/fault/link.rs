@@ -105,13 +105,13 @@ impl LinkTable {
 pub fn draw(mut draw: Draw) -> Action {
     let mut link = Link::sound(draw.member, *draw.one_of(&draw.others()), 0);
     match draw.kind {
-        SweepAction::Jitter => link.jitter_ns = draw.delay_ns(),
+        SweepAction::Jitter => link.jitter_ns = draw.delay_ns().max(1000),
         SweepAction::Duplicate => link.duplicate = draw.percent(1, 100),
         SweepAction::Bandwidth => link.bits_per_second = Some(16_000 << draw.below(10)),
         SweepAction::Mtu | SweepAction::BlackHole => {
             (link.mtu, link.black_hole) = (Some(*draw.one_of(&DRAWN_MTUS)), draw.kind == SweepAction::BlackHole)
         }
-        _ => (link.latency_ns, link.loss) = (draw.delay_ns(), draw.percent(0, 50)),
+        _ => (link.latency_ns, link.loss) = (draw.delay_ns().max(1000), draw.percent(0, 50)),
     }
     Action::Link(link)
 }

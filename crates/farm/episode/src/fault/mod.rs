@@ -10,11 +10,14 @@ pub(crate) mod lookup;
 pub(crate) mod outage;
 pub(crate) mod partition;
 pub(crate) mod pick;
+mod planned;
 pub(crate) mod pods;
 mod readdress;
 mod reset;
+pub(crate) mod run;
 pub(crate) mod shutdown;
 pub(crate) mod signalling;
+mod stored;
 pub(crate) mod throttle;
 mod wipe;
 
@@ -25,57 +28,20 @@ pub use in_force::InForce;
 pub use link::Link;
 pub use lookup::{Lookup, LookupError};
 pub use partition::{Partition, Protocol, Traffic};
+pub use planned::{Fault, FaultKey, FaultLine, RUNS_OWN_IDS};
 pub use readdress::Readdress;
 pub use reset::Reset;
+pub use run::Run;
 pub use shutdown::Shutdown;
 pub use signalling::Signalling;
 pub use throttle::Throttle;
 pub use wipe::Wipe;
 
-use crate::{Aimed, Invalid, SweepAction, file::Keys, validate::require};
+use crate::{CHOSEN, Invalid, OTHERS, Pods, SweepAction, file::Keys, validate::require};
 use serde::{Deserialize, Serialize};
 
-/// An action at a cluster time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    pub at_ns: u64,
-    pub action: Action,
-    /// The episode can pass though this fault did not act. The recovery action of a random fault is optional.
-    #[serde(default)]
-    pub optional: bool,
-    /// A sweep or a search generated it. A run that misses only such faults is untried.
-    #[serde(default)]
-    pub drawn: bool,
-    /// It is left out if this many random faults are still in force, as when a shutdown takes long.
-    #[serde(default)]
-    pub overlap: Option<u16>,
-    /// A client asked for it in the run that this replays, so the verdict did not wait for it.
-    #[serde(default)]
-    pub by_caller: bool,
-}
-
-/// What a guest or a client asks for with one line.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FaultLine {
-    pub actions: Vec<Action>,
-    pub optional: bool,
-}
-
-impl FaultLine {
-    pub fn faults_at(&self, at_ns: u64) -> impl Iterator<Item = Fault> {
-        self.actions.iter().map(move |action| Fault { optional: self.optional, ..Fault::new(at_ns, action.clone()) })
-    }
-}
-
-impl From<Vec<Action>> for FaultLine {
-    fn from(actions: Vec<Action>) -> Self {
-        Self { actions, optional: false }
-    }
-}
-
-/// What a fault does. Members are given by index.
+/// What a fault does. Members are given by index. In an aimed fault, 30000 stands for each member that is chosen, and
+/// 30001 for each of the rest of the group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -127,10 +93,8 @@ pub enum Action {
     Lookup(Lookup),
     Reset(Reset),
     Readdress(Readdress),
-    /// Chooses its targets when it comes due.
-    Aimed(Box<Aimed>),
-    /// Ends such a fault, for the targets that it chose.
-    Recover(Box<Aimed>),
+    Run(Run),
+    Pods(Box<Pods>),
 }
 
 /// A fault of which several can be in force in one place.
@@ -180,35 +144,6 @@ pub(crate) enum Target {
     Lookups(u16),
     /// One path of a disk, by its hash.
     Path(u16, [u8; 16]),
-    /// Only the run knows what. Two such faults clash if they are the same.
-    Aimed,
-}
-
-impl Fault {
-    /// A fault that must happen for the episode to pass.
-    pub fn new(at_ns: u64, action: Action) -> Self {
-        Self { at_ns, action, optional: false, drawn: false, overlap: None, by_caller: false }
-    }
-
-    /// One that a sweep or a search generated.
-    pub fn drawn(at_ns: u64, action: Action) -> Self {
-        Self { drawn: true, ..Self::new(at_ns, action) }
-    }
-
-    /// The end of such a fault, which a run need not get to.
-    pub fn drawn_undoing(at_ns: u64, action: Action) -> Self {
-        Self { optional: true, ..Self::drawn(at_ns, action) }
-    }
-
-    /// Whether a verdict that comes before it is no pass.
-    pub fn is_awaited(&self) -> bool {
-        !self.optional && !self.by_caller
-    }
-
-    /// Whether it is the signal of a sweep's `finish`, which tells a driver that the faults are over.
-    pub fn is_finish(&self) -> bool {
-        self.optional && !self.drawn && matches!(&self.action, Action::Signal(it) if it.signal == crate::Signal::WINCH)
-    }
 }
 
 impl From<Condition> for Action {
@@ -245,7 +180,8 @@ impl Action {
             Self::Lookup(it) => question(it),
             Self::Reset(it) => question(it),
             Self::Readdress(it) => question(it),
-            Self::Aimed(it) | Self::Recover(it) => question(&**it),
+            Self::Run(it) => question(it),
+            Self::Pods(it) => question(&**it),
             Self::Add(_) | Self::Remove(_) => self.plain().ask(question),
         }
     }
@@ -262,6 +198,7 @@ impl Action {
             | Self::Clock(Clock { member, .. })
             | Self::Throttle(Throttle { member, .. })
             | Self::Wipe(Wipe { member })
+            | Self::Run(Run { member, .. })
             | Self::Lookup(Lookup { member, .. })
             | Self::Reset(Reset { member, .. })
             | Self::Readdress(Readdress { member })
@@ -270,8 +207,7 @@ impl Action {
             | Self::Signal(Signalling { member, .. }) => vec![member],
             Self::Partition(it) => it.sides.iter_mut().flatten().collect(),
             Self::Link(it) => vec![&mut it.from, &mut it.to],
-            Self::Heal => Vec::new(),
-            Self::Aimed(it) | Self::Recover(it) => it.members_mut(),
+            Self::Heal | Self::Pods(_) => Vec::new(),
             Self::Add(condition) | Self::Remove(condition) => match condition {
                 Condition::Partition(it) => it.sides.iter_mut().flatten().collect(),
                 Condition::Link(it) => vec![&mut it.from, &mut it.to],
@@ -283,7 +219,7 @@ impl Action {
     }
 
     /// The same as a condition that could be added, if it is one.
-    pub(crate) fn condition(&self) -> Option<Condition> {
+    pub fn condition(&self) -> Option<Condition> {
         match self.clone() {
             Self::Partition(it) => Some(Condition::Partition(it)),
             Self::Link(it) => Some(Condition::Link(it)),
@@ -312,39 +248,33 @@ impl Action {
     }
 
     pub(crate) fn drawn_as(&self) -> Option<SweepAction> {
-        self.ask(|kind| kind.drawn_as()).filter(|_| !matches!(self, Self::Remove(_) | Self::Recover(_)))
+        self.ask(|kind| kind.drawn_as()).filter(|_| !matches!(self, Self::Remove(_)))
     }
 
     pub(crate) fn write(&self, keys: &mut Keys, members: &[String]) {
         self.ask(|kind| kind.write(keys, members));
         keys.set_if(matches!(self, Self::Add(_)), "add", true);
-        keys.set_if(matches!(self, Self::Remove(_) | Self::Recover(_)), "remove", true);
+        keys.set_if(matches!(self, Self::Remove(_)), "remove", true);
     }
 
-    /// Checks the action for a cluster of this many members.
+    /// Checks an action that is not aimed, for a cluster of this many members.
     pub fn validate(&self, members: usize) -> Result<(), Invalid> {
-        self.ask(|kind| kind.check())?;
-        for index in self.members() {
-            require!(
-                usize::from(index) < members,
-                "fault",
-                "there is no member {index}",
-                "use an index below {members}"
-            );
-        }
-        Ok(())
+        let name = self.name();
+        require!(!matches!(self, Self::Run(_) | Self::Pods(_)), "fault", "this `{name}` has no `aim`", "give it one");
+        self.ask(|kind| kind.check()).and_then(|()| check_members(self.places(), members))
     }
 
-    /// The member that it acts on, unless it acts on the network.
+    /// The member that it acts on, unless it acts on the network or has yet to choose.
     pub fn member(&self) -> Option<u16> {
-        match self.target() {
-            Some(Target::Network | Target::Aimed | Target::Link(..)) => None,
+        let member = match self.target() {
+            Some(Target::Network | Target::Link(..)) => None,
             Some(Target::Disk(member) | Target::Cpu(member) | Target::Running(member) | Target::Drift(member)) => {
                 Some(member)
             }
             Some(Target::Lookups(member) | Target::Path(member, _)) => Some(member),
             None => self.members().pop(),
-        }
+        };
+        member.filter(is_member)
     }
 
     /// Whether it is about the running of a member or of its processes.
@@ -383,14 +313,17 @@ impl Action {
 
     /// Every member that it names.
     pub fn members(&self) -> Vec<u16> {
+        self.places().into_iter().filter(is_member).collect()
+    }
+
+    /// The same, with the indexes that stand for members which are yet to be chosen.
+    pub(crate) fn places(&self) -> Vec<u16> {
         self.clone().members_mut().into_iter().map(|member| *member).collect()
     }
 
     /// Makes two members change places.
     pub fn swap(&mut self, one: u16, other: u16) {
-        for member in self.members_mut().into_iter().filter(|member| [one, other].contains(member)) {
-            *member = if *member == one { other } else { one };
-        }
+        swap(self.members_mut(), one, other);
     }
 
     /// The action that ends this one, if it lasts. `latency_ns` is the episode's.
@@ -412,7 +345,6 @@ impl Action {
     pub fn clashes_with(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Signal(one), Self::Signal(other)) if one.process != other.process => false,
-            _ if self.aimed() != other.aimed() => false,
             _ => self.target().is_some_and(|target| other.target() == Some(target)),
         }
     }
@@ -429,8 +361,7 @@ impl Action {
     pub fn needs_time(&self, end: &Self, latency_ns: u64) -> bool {
         let is_state = matches!(self, Self::Freeze { .. } | Self::Clock(_))
             || matches!(self, Self::Signal(_)) && end.undoes(self, latency_ns)
-            || self.plain().condition().is_some()
-            || self.aimed().is_some();
+            || self.plain().condition().is_some();
         is_state && self.undoing(latency_ns).is_some()
     }
 
@@ -447,6 +378,23 @@ impl Action {
             _ => false,
         }
     }
+}
+
+fn is_member(place: &u16) -> bool {
+    ![CHOSEN, OTHERS].contains(place)
+}
+
+fn swap<'a>(members: impl IntoIterator<Item = &'a mut u16>, one: u16, other: u16) {
+    for member in members.into_iter().filter(|member| [one, other].contains(member)) {
+        *member = if *member == one { other } else { one };
+    }
+}
+
+fn check_members(named: Vec<u16>, members: usize) -> Result<(), Invalid> {
+    for index in named {
+        require!(usize::from(index) < members, "fault", "there is no member {index}", "use an index below {members}");
+    }
+    Ok(())
 }
 
 /// The share of events that at least one of two faults hits.

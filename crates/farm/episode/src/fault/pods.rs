@@ -1,5 +1,6 @@
 //! `pods`.
 
+use super::{Action, Kind, Target};
 use crate::{
     Invalid, Portion, SweepAction,
     file::{Duration, Keys},
@@ -134,8 +135,26 @@ impl Pods {
     pub(crate) fn plain(action: PodAction, labels: &str, namespace: Option<String>) -> Self {
         Self { action, labels: labels.into(), namespace, pick: Portion::One, peers: None, latency_ns: 0, loss: 0.0 }
     }
+}
 
-    pub(super) fn write(&self, keys: &mut Keys) {
+impl Kind for Pods {
+    fn name(&self) -> &'static str {
+        "pods"
+    }
+
+    fn target(&self) -> Option<Target> {
+        None
+    }
+
+    fn undoing(&self, _: u64) -> Option<Action> {
+        None
+    }
+
+    fn drawn_as(&self) -> Option<SweepAction> {
+        Some(self.action.drawn_as())
+    }
+
+    fn write(&self, keys: &mut Keys, _: &[String]) {
         keys.set_table("pods", |pods| {
             pods.set("action", self.action.name());
             pods.set("labels", self.labels.as_str());
@@ -147,7 +166,7 @@ impl Pods {
         });
     }
 
-    pub(crate) fn check(&self) -> Result<(), Invalid> {
+    fn check(&self) -> Result<(), Invalid> {
         let Self { action, ref labels, ref namespace, ref peers, latency_ns, loss, .. } = *self;
         for text in [labels].into_iter().chain(peers) {
             require!(

@@ -58,7 +58,7 @@ impl Episode {
     /// Refuses a signal that could only keep the run from passing, by [reaching a verdict member](Signalling::expected).
     pub fn check_aim(&self, action: &Action) -> Result<(), Invalid> {
         match action {
-            Action::Signal(it) if !it.expected && !it.signal.only_pauses() => {
+            Action::Signal(it) if !it.expected && !it.signal.only_pauses() && action.member().is_some() => {
                 self.check_signals_to(it.member, "signal", "fault")
             }
             _ => Ok(()),

@@ -6,7 +6,7 @@ use super::{
     syntax::FaultTable,
     values::At,
 };
-use crate::{Action, Aimed, CHOSEN, Deed, Group, Invalid, OTHERS, Pick, Quarry, fault::aimed::RunTable, suggest};
+use crate::{Action, Aim, CHOSEN, Group, Invalid, OTHERS, Pick, Run, fault::run::RunTable, suggest};
 
 impl Names<'_> {
     /// The index that stands for such a name, unless it is none. The table's fault is then aimed.
@@ -20,8 +20,10 @@ impl Names<'_> {
         let listed =
             |list: &str| Vec::from_iter(list.split(',').map(|it| At::new(name.span().start, it.trim().to_owned())));
         let mut among = list.map_or(Ok((0..self.members.len() as u16).collect()), |list| self.known(&listed(list)))?;
+        let mut rest = Vec::new();
         if let Some(role) = &pick.role {
-            among.retain(|member| self.members[usize::from(*member)].roles.contains_key(role));
+            let lacks_it = |member: &mut u16| !self.members[usize::from(*member)].roles.contains_key(role);
+            rest.extend(among.extract_if(.., lacks_it).filter(|_| list.is_some()));
             match (among.is_empty(), list) {
                 (true, None) => return Ok(None),
                 (true, Some(list)) => {
@@ -31,7 +33,7 @@ impl Names<'_> {
                 _ => {}
             }
         }
-        let group = Group { pick, among };
+        let group = Group { pick, among, rest };
         match self.group.replace(Some(group.clone())) {
             Some(other) if other != group => {
                 refuse("the fault chooses from two groups".into(), "write \"others\" for the rest of the first")
@@ -43,15 +45,15 @@ impl Names<'_> {
     /// The actions of the keys `run` and `pods`, if the table has them.
     pub(super) fn read_aimed(&self, table: &At<FaultTable>) -> [Option<Result<Vec<Action>, Problem>>; 2] {
         let pods = table.pods.as_ref().map(|pods| match self.members.iter().any(|member| member.has_stages) {
-            true => Ok(Quarry::Pods(pods.read())),
+            true => Ok(Action::Pods(pods.read().into())),
             false => Err(Invalid::new("pods", "the episode has no pods", "add a [kubernetes] table")).within(table),
         });
-        [table.run.as_ref().map(|run| self.run(run)), pods].map(|at| Some(at?.map(|at| vec![aimed(at, table)])))
+        [table.run.as_ref().map(|run| self.run(run)), pods].map(|action| Some(action?.map(|action| vec![action])))
     }
 
-    fn run(&self, RunTable { member, action }: &RunTable) -> Result<Quarry, Problem> {
+    fn run(&self, RunTable { member, action }: &RunTable) -> Result<Action, Problem> {
         let among = self.many(std::slice::from_ref(member))?;
-        let group = self.group.take().unwrap_or(Group { pick: Pick::ALL, among });
+        let group = self.group.take().unwrap_or(Group { pick: Pick::ALL, among, rest: Vec::new() });
         let own = |index: &u16| {
             let lone = || Problem::new(Some(member.span()), "no member is chosen here", "name a member or a role");
             let member = self.members.get(usize::from(*index)).ok_or_else(lone)?;
@@ -63,36 +65,31 @@ impl Names<'_> {
                 Problem::new(Some(action.span()), format!("{} has no action `{}`", member.name, **action), help)
             })
         };
-        let deed = Deed::run(action, group.among.iter().map(own).collect::<Result<Vec<_>, _>>()?);
-        Ok(Quarry::Members { group, deed })
+        let run = Run::of(action, group.among.iter().map(own).collect::<Result<Vec<_>, _>>()?);
+        self.group.replace(Some(group));
+        Ok(Action::Run(run))
     }
 
-    /// Makes aimed faults of a table's actions, if one of its names has called for that.
-    pub(super) fn aim(&self, actions: Vec<Action>, table: &At<FaultTable>) -> Result<Vec<Action>, Problem> {
-        let Some(group) = self.group.take() else {
-            return match actions.iter().all(|action| action.aimed().is_some()) {
-                _ if actions.iter().any(|action| action.members().contains(&OTHERS)) => Err(Invalid::new(
+    /// The aim of a table's actions, if one of its names has called for one.
+    pub(super) fn aim(&self, actions: &mut [Action], table: &At<FaultTable>) -> Result<Option<Box<Aim>>, Problem> {
+        let group = self.group.take();
+        if group.is_none() && table.pods.is_none() {
+            return match table.seed {
+                _ if actions.iter().any(|action| action.places().contains(&OTHERS)) => Err(Invalid::new(
                     "fault",
                     "there is no member `others`",
                     "use it beside a name such as \"one of db\"",
                 )),
-                false if table.seed.is_some() => {
-                    Err(Invalid::new("seed", "the fault chooses nothing", "remove `seed`"))
-                }
-                _ => Ok(actions),
+                Some(_) => Err(Invalid::new("seed", "the fault chooses nothing", "remove `seed`")),
+                None => Ok(None),
             }
             .within(table);
-        };
-        let aim = |mut action| {
-            if let Action::Partition(partition) = &mut action {
+        }
+        for action in actions.iter_mut() {
+            if let Action::Partition(partition) = action {
                 partition.sides.extend((partition.sides.len() == 1).then(|| vec![OTHERS]));
             }
-            aimed(Quarry::Members { group: group.clone(), deed: Deed::Fault(action) }, table)
-        };
-        Ok(actions.into_iter().map(aim).collect())
+        }
+        Ok(Some(Aim::new(group, table.seed, actions)))
     }
-}
-
-fn aimed(at: Quarry, table: &FaultTable) -> Action {
-    Action::Aimed(Box::new(Aimed { at, seed: table.seed }))
 }

@@ -38,8 +38,11 @@ pub fn parse_fault(line: &str, members: &[Member]) -> Result<FaultLine, FaultErr
         }
         if table.lasting.is_some() {
             return Err(Problem::new(None, "only a file's fault has a `lasting`", "end it with a line of its own"));
+        } else if table.id.or(table.ends).is_some() {
+            return Err(Problem::new(None, "only a file's fault has an id", "remove `id` and `ends`"));
         }
-        Ok(FaultLine { actions: Names::of(members).actions(&table)?, optional: table.optional })
+        let line = Names::of(members).line(&table)?;
+        check_size(&line).map(|()| line).within(&table)
     };
     read().map_err(|Problem { message, help, .. }| FaultError(format!("{message}; {help}")))
 }
@@ -65,13 +68,20 @@ impl<'a> Names<'a> {
         is_typed: bool,
     ) -> Result<Vec<Fault>, Problem> {
         let (mut faults, mut ends) = (Vec::new(), Vec::new());
+        let taken = tables.iter().filter_map(|table| table.id.or(table.ends)).map(|id| id.saturating_add(1));
+        let mut next_id = taken.fold(Fault::next_id(&episode.faults), u32::max);
         for (nth, table) in tables.iter().enumerate() {
             let untimed = || Invalid::new("at", "the fault has no time", "add a cluster time such as at = \"60s\"");
-            let at_ns = table.at.ok_or_else(untimed).within(table)?.0;
-            for action in self.actions(table)? {
+            let (at_ns, line) = (table.at.ok_or_else(untimed).within(table)?.0, self.line(table)?);
+            if is_typed {
+                check_size(&line).within(table)?;
+            }
+            let id = table.ends.or(table.id).or(table.lasting.map(|_| next_id));
+            next_id = next_id.saturating_add((id == Some(next_id)).into());
+            for fault in line.faults_at(at_ns) {
                 episode.check_fault_count(faults.len() + ends.len() + 1).within(table)?;
-                let FaultTable { optional, drawn, overlap, .. } = **table;
-                let fault = Fault { optional, drawn, overlap, ..Fault::new(at_ns, action) };
+                let FaultTable { drawn, overlap, .. } = **table;
+                let fault = Fault { id, is_end: fault.is_end || table.ends.is_some(), drawn, overlap, ..fault };
                 episode.check_fault(&fault, from_ns).within(table)?;
                 if is_typed {
                     episode.check_aim(&fault.action).within(table)?;
@@ -98,7 +108,7 @@ impl<'a> Names<'a> {
     }
 
     /// A table's one action, for each member that it names.
-    fn actions(&self, table: &At<FaultTable>) -> Result<Vec<Action>, Problem> {
+    fn line(&self, table: &At<FaultTable>) -> Result<FaultLine, Problem> {
         let refuse = |key, message: &str, help: String| Err(Invalid::new(key, message, help)).within(table);
         let FaultTable { lose_unsynced, one_way, port, .. } = **table;
         if lose_unsynced == Some(true) && table.kill.is_none() && table.restart.is_none() {
@@ -119,6 +129,9 @@ impl<'a> Names<'a> {
         }
         if table.grace.is_some() && table.shutdown.is_none() && table.reboot.is_none() {
             return refuse("grace", "nothing shuts down here", "use it with `shutdown` or `reboot`".into());
+        }
+        if table.id.is_some() && table.ends.is_some() {
+            return refuse("ends", "the fault has both `id` and `ends`", "keep one of them".into());
         }
         if table.expected && table.signal.is_none() {
             return refuse("expected", "there is no signal here", "use it with `signal`".into());
@@ -142,14 +155,11 @@ impl<'a> Names<'a> {
             .chain(self.read_aimed(table))
             .chain(tables);
         match <[Vec<Action>; 1]>::try_from(written.flatten().collect::<Result<Vec<_>, _>>()?) {
-            Ok([actions]) => {
-                let actions = self.aim(actions, table)?;
-                actions.iter().try_for_each(|action| action.validate(self.members.len())).within(table)?;
-                actions
-                    .into_iter()
-                    .map(|action| added_or_removed(action, table))
-                    .collect::<Result<_, _>>()
-                    .within(table)
+            Ok([mut actions]) => {
+                let aim = self.aim(&mut actions, table)?;
+                let line = FaultLine { aim, optional: table.optional, ..actions.into() };
+                line.faults_at(0).try_for_each(|fault| fault.validate(self.members.len())).within(table)?;
+                added_or_removed(line, table).within(table)
             }
             Err(none) if none.is_empty() => refuse("heal", "the fault has no action", format!("add one of {ACTIONS}")),
             Err(_) => refuse("fault", "the fault has several actions", "give each action a fault of its own".into()),
@@ -217,17 +227,22 @@ impl<'a> Names<'a> {
 /// The end that a `lasting` gives a fault. A run need not get to it.
 fn end_of(fault: &Fault, table: &FaultTable, latency_ns: u64) -> Result<Option<Fault>, Invalid> {
     let Some(lasting) = table.lasting else { return Ok(None) };
-    let action = fault.action.undoing(latency_ns).filter(|_| lasting.0 > 0);
-    let action = action.ok_or_else(|| Invalid::new("lasting", "this fault does not last", "remove `lasting`"))?;
-    Ok(Some(Fault { at_ns: fault.at_ns.saturating_add(lasting.0), action, optional: true, ..*fault }))
+    let end = fault.end_at(fault.at_ns.saturating_add(lasting.0), latency_ns).filter(|_| lasting.0 > 0);
+    end.ok_or_else(|| Invalid::new("lasting", "this fault does not last", "remove `lasting`")).map(Some)
 }
 
-fn added_or_removed(action: Action, table: &FaultTable) -> Result<Action, Invalid> {
+fn check_size(line: &FaultLine) -> Result<(), Invalid> {
+    line.aim.iter().flat_map(|aim| &aim.group).try_for_each(|group| group.check_size(&line.actions))
+}
+
+/// An aimed condition is always added, and `remove` makes the end of any aimed fault that lasts.
+fn added_or_removed(line: FaultLine, table: &FaultTable) -> Result<FaultLine, Invalid> {
     let key = if table.add { "add" } else { "remove" };
-    match (table.add, table.remove, action.condition()) {
+    let lasts = line.aim.is_some() && line.faults_at(0).all(|fault| fault.end_at(0, 0).is_some());
+    let read = |action: Action| match (table.add, table.remove, action.condition().filter(|_| line.aim.is_none())) {
         (false, false, Some(condition)) if table.lasting.is_some() && !table.replace => Ok(Action::Add(condition)),
         (false, false, _) => Ok(action),
-        (false, true, _) if let Some(end @ Action::Recover(_)) = action.undoing(0) => Ok(end),
+        (false, true, _) if lasts => Ok(action),
         (true, false, Some(condition)) => Ok(Action::Add(condition)),
         (false, true, Some(condition)) => Ok(Action::Remove(condition)),
         (true, true, _) => Err(Invalid::new(key, "the fault has both `add` and `remove`", "keep one of them")),
@@ -235,14 +250,22 @@ fn added_or_removed(action: Action, table: &FaultTable) -> Result<Action, Invali
             let message = format!("`{}` takes no `{key}`", action.name());
             Err(Invalid::new(key, message, "use it with `partition`, `link`, `disk`, `throttle` or `lookup`"))
         }
-    }
+    };
+    let actions = line.actions.into_iter().map(read).collect::<Result<_, _>>()?;
+    Ok(FaultLine { actions, is_end: table.remove && lasts, ..line })
 }
 
 /// The first table whose faults must happen, and are all ended as they begin. Each fault comes with its table's location.
 fn first_void(faults: &[(Fault, usize)], latency_ns: u64) -> Option<usize> {
     let (mut in_force, mut is_void) = (InForce::default(), vec![false; faults.len()]);
     for (nth, (fault, _)) in faults.iter().enumerate() {
-        for (action, ended) in in_force.apply(&fault.action, nth) {
+        let is_its_start = |earlier: &usize| fault.is_end_of(&faults[*earlier].0);
+        if fault.aim.is_some() {
+            let at_once = (0..nth).rev().take_while(|it| fault.is_end && faults[*it].0.at_ns == fault.at_ns);
+            at_once.filter(is_its_start).take(1).for_each(|it| is_void[it] = faults[it].0.is_awaited());
+            continue;
+        }
+        for (action, ended) in in_force.apply_to_own(&fault.action, nth, is_its_start) {
             let (earlier, _) = &faults[ended];
             is_void[ended] =
                 earlier.at_ns == fault.at_ns && earlier.is_awaited() && action.needs_time(&fault.action, latency_ns);

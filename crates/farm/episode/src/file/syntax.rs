@@ -7,8 +7,8 @@ use super::values::{At, Date, Duration, Listed, OneOrMany, Size, Word};
 use crate::{
     Computing, OwnAction, Protocol, Role, Service, SweepAction,
     fault::{
-        aimed::RunTable, clock::ClockTable, corrupt::CorruptTable, disk::DiskTable, link::LinkTable,
-        lookup::LookupTable, pods::PodsTable, signalling::SignalTable, throttle::ThrottleTable,
+        clock::ClockTable, corrupt::CorruptTable, disk::DiskTable, link::LinkTable, lookup::LookupTable,
+        pods::PodsTable, run::RunTable, signalling::SignalTable, throttle::ThrottleTable,
     },
 };
 use schemars::JsonSchema;
@@ -335,6 +335,10 @@ pub struct FaultTable {
     pub drawn: bool,
     /// It is skipped if this many random faults are still active. Lockstep writes this into `branch.toml`.
     pub overlap: Option<u16>,
+    /// The number by which its end names it. Lockstep writes this into `branch.toml`.
+    pub id: Option<u32>,
+    /// It ends the fault that has this `id`, unless that is over. Lockstep writes this into `branch.toml`.
+    pub ends: Option<u32>,
 }
 
 /// One continuation of the cluster after `fork_at`.

@@ -119,7 +119,8 @@ impl Keys {
         for fault in faults {
             self.begin(table);
             self.set("at", format_duration(fault.at_ns));
-            fault.action.write(self, members);
+            fault.write(self, members);
+            self.set_some(if fault.is_end { "ends" } else { "id" }, fault.id.map(i64::from));
             self.set_if(!fault.is_awaited(), "optional", true);
             self.set_if(fault.drawn, "drawn", true);
             self.set_some("overlap", fault.overlap.map(i64::from));
@@ -135,7 +136,16 @@ fn location(source: &Source) -> Value {
 }
 
 impl Action {
-    /// The action as [`Episode::parse_fault`] reads it. It must be valid for these members.
+    /// The action as [`Episode::parse_fault`] reads it. It must be valid for these members, and so not aimed.
+    pub fn to_line(&self, members: &[String]) -> String {
+        let mut keys = Keys::default();
+        self.write(&mut keys, members);
+        keys.0.join(", ")
+    }
+}
+
+impl Fault {
+    /// Its action and its aim, as [`Episode::parse_fault_line`] reads them. It must be valid for these members.
     pub fn to_line(&self, members: &[String]) -> String {
         let mut keys = Keys::default();
         self.write(&mut keys, members);

@@ -191,7 +191,7 @@ impl Aim<'_> {
         let (rules, sweep) = (self.rules, &self.rules.sweep);
         let anyone = sweep.members[random.rand_range(0..sweep.members.len() as u64) as usize];
         let printer = target.member.filter(|member| sweep.members.contains(member) && random.rand_float() < 0.6);
-        let action = sweep.action(random, printer.unwrap_or(anyone), base);
+        let fault = sweep.fault(random, printer.unwrap_or(anyone), base);
         let delay_ns = match random.rand_float() {
             ..0.6 if target.quiet_ns > 0 => skewed(random, [0, target.quiet_ns]),
             _ => of_any_size(random, DELAY_NS),
@@ -201,23 +201,21 @@ impl Aim<'_> {
         // Faults that are in the way end early, as far as the rules let them.
         let (mut spans, gap_ns) = (self.run.plan.spans[..self.faults].to_vec(), sweep.gap_ns()[0]);
         for nth in 0..spans.len() {
-            if sweep.room_from_ns(&spans, &action) + gap_ns > wanted_ns {
+            if sweep.room_from_ns(&spans, &fault) + gap_ns > wanted_ns {
                 let Span { start, end, .. } = &mut spans[nth];
                 let soonest_ns = wanted_ns.saturating_sub(gap_ns).max(from_ns).max(start.at_ns + sweep.lasting_ns[0]);
                 end.iter_mut().for_each(|end| end.at_ns = end.at_ns.min(soonest_ns));
             }
         }
-        let at_ns = wanted_ns.max(sweep.room_from_ns(&spans, &action).max(rules.start_ns()) + gap_ns);
+        let at_ns = wanted_ns.max(sweep.room_from_ns(&spans, &fault).max(rules.start_ns()) + gap_ns);
         let left_ns =
             rules.until_ns.checked_sub(at_ns).filter(|_| at_ns < self.run.end_ns && self.spells.is_open(at_ns))?;
-        let end = match (action.undoing(base.latency_ns), sweep.lasting_ns) {
+        let end_ns = match (fault.end_at(at_ns, base.latency_ns), sweep.lasting_ns) {
             (None, _) => None,
             (Some(_), [least_ns, _]) if least_ns > left_ns => return None,
-            (Some(action), [least_ns, most_ns]) => {
-                Some(Fault::drawn_undoing(at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action))
-            }
+            (Some(_), [least_ns, most_ns]) => Some(at_ns + skewed(random, [least_ns, most_ns.min(left_ns)])),
         };
-        spans.push(Some(sweep.span(Fault::drawn(at_ns, action), end, base)).filter(|span| span.spares(base))?);
+        spans.push(Some(sweep.span(&spans, Fault { at_ns, ..fault }, end_ns, base)).filter(|span| span.spares(base))?);
         // A step may show nothing until the one after it has been taken too.
         let more = std::iter::repeat_with(|| random.rand_float()).take_while(|chance| *chance < 0.3).count();
         rules.add_blindly(&mut spans, more, base, random);

@@ -20,7 +20,7 @@ struct Lack {
 }
 
 pub fn describe(fault: &Fault, episode: &Episode, lack: &str) -> String {
-    let (line, at) = (fault.action.to_line(&episode.member_names()), format_duration(fault.at_ns));
+    let (line, at) = (fault.to_line(&episode.member_names()), format_duration(fault.at_ns));
     format!("the fault `{line}` at {at} {lack}")
 }
 
@@ -31,7 +31,7 @@ impl Lacks {
             for (edge, fault) in [&span.start].into_iter().chain(&span.end).enumerate() {
                 let lack = |need, text| Lack { place: [nth, edge], need, text: describe(fault, episode, text) };
                 let unmet = record.unmet_needs.iter().flatten();
-                let unmet = unmet.filter(|it| it.at_ns == fault.at_ns && it.fault == fault.action.to_line(&names));
+                let unmet = unmet.filter(|it| it.at_ns == fault.at_ns && it.fault == fault.to_line(&names));
                 match met(fault) {
                     true => lacks.extend(unmet.map(|it| lack(Some(it.need.clone()), &it.lack))),
                     false => lacks.push(lack(None, NOT_MET)),

@@ -186,7 +186,7 @@ impl Times {
         let boot_ns = if self.fork_at_ns.is_some() { 0 } else { until_ns / u64::from(OF_A_RETRY) };
         let from_ns = self.soonest_ns(episode, &run.plan).max(boot_ns);
         let within_ns = setup_ns + from_ns..setup_ns + until_ns.saturating_sub(length_ns);
-        let members = first.start.action.members();
+        let members = first.start.members();
         let bursts = bursts::times_ns(&survey.timeline, &members, &within_ns);
         let to =
             |new_ns| Moved { plan: moved(&run.plan, 0, old_ns, new_ns), old_ns, new_ns, end_ns: new_ns + length_ns };
@@ -216,8 +216,9 @@ impl Times {
         let of_last = |nth| turns_before(nth, trials).min(OF_A_RETRY).div_ceil(2).max(turns_before(nth, trials) / 3);
         let last = (of_last(nth)..of_last(nth + 1)).filter(|_| !windows_ns.iter().any(says_when));
         let last = last.filter_map(|turn| delayed(&firsts, [until_ns, run.end_ns], turn));
-        let timed =
-            |plan: &Plan| Vec::from_iter(Span::flatten(&plan.spans).into_iter().map(|it| (it.at_ns, it.action)));
+        let timed = |plan: &Plan| {
+            Vec::from_iter(Span::flatten(&plan.spans).into_iter().map(|it| (it.at_ns, it.action, it.aim)))
+        };
         let starts = [&run.plan].into_iter().chain(whole.filter(|whole| timed(whole) != timed(&run.plan)));
         let harsher =
             turns(2).cartesian_product(starts).flat_map(|(turn, plan)| harsher(episode, plan, &windows_ns, turn));
@@ -251,25 +252,34 @@ fn harsher(episode: &Episode, plan: &Plan, windows_ns: &[(&Sweep, [u64; 2])], tu
 fn resize(mut plan: Plan, sweep: &Sweep, episode: &Episode, turn: u32) -> Option<Plan> {
     let (mut random, mut has_changed) = (Rand64::new(turn.into()), false);
     let has_size = |span: &&mut Span| {
-        matches!(
-            span.start.action.plain(),
-            Action::Link(_) | Action::Disk(_) | Action::Throttle(_) | Action::Clock(_) | Action::Lookup(_)
-        )
+        let action = span.start.action.plain();
+        matches!(action, Action::Link(_) | Action::Disk(_) | Action::Throttle(_) | Action::Clock(_) | Action::Lookup(_))
+            || matches!(action, Action::Pods(pods) if pods.latency_ns > 0)
     };
     for span in plan.spans.iter_mut().filter(has_size) {
         let Some(kind) = kind_in(sweep, span, episode) else { continue };
-        let (sweep, members) = (Sweep { actions: vec![kind], ..sweep.clone() }, span.start.action.members());
-        let mut drawn = std::iter::repeat_with(|| sweep.action(&mut random, members[0], episode)).take(MOST_DRAWS);
-        let Some(action) = drawn.find(|it| it.members() == members && *it != span.start.action) else { continue };
-        span.end = span.end.take().zip(action.undoing(episode.latency_ns)).map(|(end, action)| Fault { action, ..end });
+        let (sweep, start) = (Sweep { actions: vec![kind], ..sweep.clone() }, &span.start);
+        let member = start.members().first().copied().unwrap_or(sweep.members[0]);
+        let mut drawn = std::iter::repeat_with(|| sweep.fault(&mut random, member, episode)).take(MOST_DRAWS);
+        let is_resized = |it: &Fault| has_same_targets(it, start) && it.action != start.action;
+        let Some(Fault { action, .. }) = drawn.find(is_resized) else { continue };
         (span.start.action, has_changed) = (action, true);
+        span.end = span.end.take().and_then(|end| span.start.end_at(end.at_ns, episode.latency_ns));
     }
     has_changed.then_some(plan)
 }
 
+/// An aimed fault keeps its own seed.
+fn has_same_targets(one: &Fault, other: &Fault) -> bool {
+    if let (Action::Pods(one), Action::Pods(other)) = (&one.action, &other.action) {
+        return (&one.labels, one.pick) == (&other.labels, other.pick);
+    }
+    one.group() == other.group() && one.action.members() == other.action.members()
+}
+
 /// The kind as which a sweep may generate a fault.
 fn kind_in(sweep: &Sweep, span: &Span, episode: &Episode) -> Option<SweepAction> {
-    let (kind, members) = SweepAction::of(&span.start.action, episode.latency_ns)?;
+    let (kind, members) = span.start.kind(episode.latency_ns)?;
     (span.start.drawn && sweep.actions.contains(&kind) && members.iter().all(|it| sweep.members.contains(it)))
         .then_some(kind)
 }
@@ -298,7 +308,7 @@ fn fits_sweep(plan: &Plan, &(sweep, [from_ns, until_ns]): &(&Sweep, [u64; 2]), e
     let fits = |(nth, span): (usize, &Span)| {
         kind_in(sweep, span, episode).is_some()
             && sweep.faults.is_none_or(|most| nth < most.into())
-            && sweep.room_from_ns(&drawn[..nth], &span.start.action).max(from_ns) <= span.start.at_ns
+            && sweep.room_from_ns(&drawn[..nth], &span.start).max(from_ns) <= span.start.at_ns
             && span.end_ns() <= until_ns.min(span.start.at_ns + sweep.lasting_ns[1])
     };
     !drawn.is_empty() && drawn.iter().enumerate().all(fits)

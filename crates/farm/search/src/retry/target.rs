@@ -157,7 +157,7 @@ impl Target {
     fn place_plain_ones(&self, aimed: &mut Aimed) {
         let (is_alone, way) = (|member: &u16| self.peers(*member).count() == 1, aimed.ways[0]);
         let is_plain = |step: &Step| {
-            step.cues.is_empty() && step.landmarks.is_empty() && step.span.start.action.members().iter().all(is_alone)
+            step.cues.is_empty() && step.landmarks.is_empty() && step.span.start.members().iter().all(is_alone)
         };
         while self.steps.get(aimed.spans.len()).is_some_and(|step| aimed.ways == [Way::Unmoved] || is_plain(step)) {
             self.place(aimed, way, &Record::default());
@@ -246,7 +246,8 @@ impl Target {
                 let at_ns = own_ns.min(self.limit_ns - 1);
                 aimed.with_cast(Fault { at_ns, optional: true, by_caller: false, ..fault.clone() })
             };
-            aimed.spans.push(Span::new(moved(&span.start), span.end.as_ref().map(moved)));
+            let also = span.also.iter().map(|member| aimed.cast[usize::from(*member)]).collect();
+            aimed.spans.push(Span { start: moved(&span.start), end: span.end.as_ref().map(moved), also });
         }
         (at_ns.min(self.limit_ns - 1), sighting)
     }
@@ -361,8 +362,8 @@ impl Aimed {
     fn with_cast(&self, mut fault: Fault) -> Fault {
         // By way of numbers that no member has, so that none is changed twice.
         let aside = |member: u16| u16::MAX - member;
-        (0..).zip(&self.cast).for_each(|(role, player)| fault.action.swap(role, aside(*player)));
-        self.cast.iter().for_each(|player| fault.action.swap(aside(*player), *player));
+        (0..).zip(&self.cast).for_each(|(role, player)| fault.swap(role, aside(*player)));
+        self.cast.iter().for_each(|player| fault.swap(aside(*player), *player));
         fault
     }
 }

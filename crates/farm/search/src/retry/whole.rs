@@ -2,7 +2,7 @@
 
 use crate::{
     edits,
-    run::{Plan, met, pair},
+    run::{Plan, met},
 };
 use lockstep_api::WholePlan;
 use lockstep_episode::{Episode, Fault, Span};
@@ -24,7 +24,7 @@ impl Whole {
     pub fn plan(&self, seed: Option<u64>, latency_ns: u64) -> Plan {
         let optional = |fault| Fault { optional: true, by_caller: false, ..fault };
         let faults = Vec::from_iter(Span::flatten(&self.0.spans).into_iter().map(optional));
-        Plan { seed, date_ns: None, spans: pair(&faults, latency_ns), forks: self.0.forks.clone() }
+        Plan { seed, date_ns: None, spans: Span::pair(&faults, latency_ns), forks: self.0.forks.clone() }
     }
 
     /// Tells of the first written fault that a run of the plan needs for a pass, and has not experienced.
@@ -43,7 +43,7 @@ impl Whole {
             let (start, own_ns) = (&spans[nth].start, edits::until_ns(spans, nth, latency_ns));
             let until_ns =
                 |it: &Span| it.end.as_ref().map_or(u64::MAX, |end| start.at_ns + (end.at_ns - it.start.at_ns));
-            let is_alike = |place: &usize| own_ns > failed_ns && self.0.spans[*place].start.action == start.action;
+            let is_alike = |place: &usize| own_ns > failed_ns && self.0.spans[*place].start.is_like(start);
             let alone = |place| edits::keep(&self.0.spans, latency_ns, |it| it == place).1.pop();
             // A shrink may have moved it.
             let alike = (0..self.0.spans.len()).filter(is_alike).filter_map(alone);
@@ -51,6 +51,7 @@ impl Whole {
                 alike.filter(|it| until_ns(it) > failed_ns).min_by_key(|it| it.start.at_ns.abs_diff(start.at_ns));
             if let Some((at_ns, origin)) = origin.map(|it| (until_ns(&it), it)).filter(|(at_ns, _)| *at_ns < own_ns) {
                 spans[nth].end = origin.end.map(|end| Fault { at_ns, ..end });
+                edits::own_end(spans, nth);
             }
         }
     }

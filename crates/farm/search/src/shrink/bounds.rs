@@ -27,7 +27,7 @@ impl Bounds {
     pub fn allow(&self, base: &Episode, before: &[Span], edited: &[Span]) -> bool {
         let until_ns = self.until_ns.unwrap_or(u64::MAX).min(base.limit_ns - 1);
         let is_within = |span: &Span| {
-            let hits_allowed = span.start.action.members().into_iter().all(|member| self.has_member(member));
+            let hits_allowed = span.start.members().into_iter().all(|member| self.has_member(member));
             span.start.at_ns >= self.from_ns && span.end_ns() <= until_ns && hits_allowed
         };
         let is_as_before =

@@ -76,7 +76,7 @@ pub fn follow(
     let was_ahead = cue.delay_ns < CLOSE_NS && !all.any(|it| it.shape == cue.shape && Some(it.at_ns) > earliest_ns);
     let (peer, new_ns) = nearest.or(was_ahead.then_some((cue.member, old_ns + CLOSE_NS)))?;
     for fault in later.iter_mut().flat_map(|span| std::iter::once(&mut span.start).chain(&mut span.end)) {
-        fault.action.swap(cue.member, peer);
+        fault.swap(cue.member, peer);
     }
     for later in cues.iter_mut().flatten().filter(|later| [cue.member, peer].contains(&later.member)) {
         later.member = if later.member == peer { cue.member } else { peer };

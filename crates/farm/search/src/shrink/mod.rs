@@ -258,11 +258,11 @@ impl Shrinker {
     fn without_freeze(&self, base: &Episode, nth: usize) -> Option<Edit> {
         let best = &self.best.run.plan.spans;
         let (Span { start, end, .. }, next) = (&best[nth], &best.get(nth + 1)?.start);
-        let (Action::Freeze { member }, Some(end)) = (&start.action, end) else { return None };
+        let (Action::Freeze { .. }, Some(end)) = (&start.action, end) else { return None };
         let (_, kept) = edits::keep(best, base.latency_ns, |other| other != nth);
         let mut spans = kept.clone();
         edits::shift(&mut spans, end.at_ns, start.at_ns);
-        let fits = next.action.member() == Some(*member)
+        let fits = next.possible_members() == start.possible_members()
             && end.at_ns <= next.at_ns
             && self.bounds.allow(base, best, &spans)
             && !edits::is_harsher(&kept, &spans, base.latency_ns);

@@ -4,7 +4,7 @@ mod curve;
 
 pub use curve::{Jump, Point};
 
-use crate::{edits, run::pair};
+use crate::edits;
 use curve::Curve;
 use lockstep_episode::{Episode, Follow, ForkPoint, Span};
 use serde::Serialize;
@@ -53,7 +53,7 @@ impl Inquiry {
     pub fn new(replay: Episode, end_ns: u64) -> Self {
         // A timeout ends at the limit, where nothing can be forked.
         let end_ns = end_ns.min(replay.limit_ns - 1);
-        let spans = pair(&replay.faults, replay.latency_ns);
+        let spans = Span::pair(&replay.faults, replay.latency_ns);
         let starts_ns = Vec::from_iter(spans.iter().map(|span| span.start.at_ns).filter(|at_ns| *at_ns < end_ns));
         let bracketed = starts_ns.iter().filter(|_| starts_ns.len() <= MOST_BRACKETED);
         let around_ns = bracketed.flat_map(|&at_ns| [at_ns, end_ns.min(at_ns + MILLISECOND_NS)]);

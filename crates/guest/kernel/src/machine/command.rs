@@ -98,8 +98,10 @@ fn launch(run: u64) {
         if shutdown::stop_signal().is_some() {
             crash(false);
         } else if !shutdown::has_begun() {
-            // A client's commands are not its children.
-            let leftovers = process::all().into_iter().filter(|process| !channel::is_callers(process));
+            // A client's commands are not its children, nor are a fault's. Those die with a container, as under Docker.
+            let spares_errands = !power::boot().service.is_container;
+            let is_spared = |it: &Rc<_>| channel::is_callers(it) || spares_errands && super::errands::is_of_one(it);
+            let leftovers = process::all().into_iter().filter(|process| !is_spared(process));
             leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
         }
     });

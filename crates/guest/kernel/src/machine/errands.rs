@@ -25,6 +25,11 @@ pub(super) fn run(Errand { id, command, as_root, kept_bytes }: Errand) {
     });
 }
 
+/// Whether it descends from one that still runs.
+pub(super) fn is_of_one(process: &process::Process) -> bool {
+    RUNNING.borrow().values().any(|first| *first == process.launch.id())
+}
+
 pub(super) fn kill(id: u32) {
     let first = RUNNING.borrow_mut().remove(&id);
     first.into_iter().for_each(process::kill_session);

@@ -343,7 +343,9 @@ impl Callers {
                 return stop_for(books, StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
             }
             Command::Fault(line) => {
-                match line.actions.iter().try_for_each(|action| books.world.check_fault(action).map_err(Error::Refused))
+                match Vec::from_iter(line.faults_at(0))
+                    .iter()
+                    .try_for_each(|it| books.world.check_fault(it).map_err(Error::Refused))
                 {
                     Ok(()) => {
                         return stop_for(books, StopReason::Fault(line, FaultSource::Caller), Waiter::Caller(answer));

@@ -2,7 +2,7 @@
 
 use super::{Books, Callers, Flow, Turns, Upkeep, books::Waiter, extracts, handle::PartEndpoint};
 use crate::{Answer, Error, State};
-use lockstep_device::{NEVER, ToGuest};
+use lockstep_device::NEVER;
 use lockstep_episode::{Action, Fault};
 use lockstep_record::{Cause, FaultSource};
 use lockstep_world::{Asked, Ending, Power, PowerLoss, StopReason};
@@ -27,6 +27,7 @@ impl Stop<'_> {
         while let Some(fault) = self.books.world.due_fault(at_ns) {
             self.apply(&Fault { at_ns, ..fault }, FaultSource::Episode)?;
         }
+        self.apply_chosen()?;
         let (mut done, mut was_steered) = (Vec::new(), false);
         while let Some(Asked { part, ticket, reason }) = self.books.world.next_request(at_ns) {
             if let StopReason::Fault(_, FaultSource::Caller) | StopReason::CutOff(..) | StopReason::StopFollowing =
@@ -34,11 +35,15 @@ impl Stop<'_> {
             {
                 self.books.recorder.stop_following(&mut self.books.world, at_ns);
             }
-            let mut miss = None;
+            let (mut miss, mut is_aimed) = (None, false);
             match reason {
                 StopReason::Fault(line, source) => {
                     for fault in line.faults_at(at_ns) {
                         miss = miss.or(self.apply(&fault, source)?);
+                    }
+                    is_aimed = line.aim.is_some();
+                    if is_aimed && source == FaultSource::Caller {
+                        self.books.world.await_callers_fault(at_ns);
                     }
                 }
                 StopReason::WentOff { member, at_ns: off_ns, resets } => {
@@ -56,6 +61,10 @@ impl Stop<'_> {
             self.apply_chosen()?;
             match (self.books.stops.settle(part, ticket), miss) {
                 (Some(Waiter::Caller(answer)), Some(why)) => drop(answer.send(Err(Error::Refused(why)))),
+                (Some(Waiter::Caller(answer)), None) if is_aimed => self.books.stops.hunters.push((at_ns, answer)),
+                (Some(Waiter::Guest { slot, id }), _) if is_aimed => {
+                    self.books.world.answer_guest(slot, id, true, at_ns)
+                }
                 (waiter, _) => done.extend(waiter),
             }
         }
@@ -75,8 +84,24 @@ impl Stop<'_> {
         if ending.is_none() {
             self.publish(endpoint, at_ns)?;
         }
+        self.answer_hunters(ending.is_some(), &mut done);
         done.into_iter().try_for_each(|waiter| self.answer(waiter, at_ns))?;
         ending.map_or(Ok(()), Err)
+    }
+
+    /// Clients wait for their aimed faults, unless the cluster goes no further.
+    fn answer_hunters(&mut self, is_ending: bool, done: &mut Vec<Waiter>) {
+        let Books { world, stops, .. } = &mut *self.books;
+        let is_done = |at_ns| is_ending || world.control.paused || !world.owes_answer(FaultSource::Caller, at_ns);
+        for (_, answer) in Vec::from_iter(stops.hunters.extract_if(.., |(at_ns, _)| is_done(*at_ns))) {
+            match world.take_callers_miss() {
+                Some(why) => drop(answer.send(Err(Error::Refused(why)))),
+                None => done.push(Waiter::Caller(answer)),
+            }
+        }
+        if stops.hunters.is_empty() {
+            world.take_callers_miss();
+        }
     }
 
     /// A member that a quiet spell has started again may be the one that a test command waits for.
@@ -85,6 +110,7 @@ impl Stop<'_> {
         for action in self.books.world.take_undoings(self.at_ns) {
             self.apply(&Fault { optional: true, ..Fault::new(self.at_ns, action) }, FaultSource::Guest)?;
         }
+        self.apply_chosen()?;
         self.books.world.tend_services(self.at_ns);
         Ok(())
     }
@@ -119,9 +145,7 @@ impl Stop<'_> {
             }
             Waiter::Releaser { lease, answer } => self.callers.has_left(lease, clock_ns, answer),
             Waiter::Releases => self.callers.end_check(self.books)?,
-            Waiter::Guest { slot, id } => {
-                self.books.world.members[slot].inbox.push(clock_ns, &ToGuest::FaultAnswered { id, accepted: true });
-            }
+            Waiter::Guest { slot, id } => self.books.world.answer_guest(slot, id, false, clock_ns),
         }
         Ok(())
     }
@@ -133,9 +157,9 @@ impl Stop<'_> {
         }
         let loss = self.books.world.apply(fault, source);
         loss.map_or(Ok(()), |loss| self.see_to(loss))?;
-        if action.aimed().is_some() {
+        if fault.aim.is_some() {
             let miss = self.books.world.conclude_fault();
-            return Ok(miss.or(self.apply_chosen()?));
+            return self.apply_chosen().map(|()| miss);
         }
         let Some(slot) = action.member().and_then(|member| self.books.world.slot_of(member)) else { return Ok(None) };
         let member = &self.books.world.members[slot];
@@ -155,12 +179,12 @@ impl Stop<'_> {
     }
 
     /// Applies the plain faults that aimed ones have come to.
-    fn apply_chosen(&mut self) -> Flow<Option<String>> {
-        let mut miss = None;
+    fn apply_chosen(&mut self) -> Flow {
         while let Some((fault, source)) = self.books.world.next_chosen(self.at_ns) {
-            miss = miss.or(self.apply(&fault, source)?);
+            let miss = self.apply(&fault, source)?;
+            self.books.world.keep_for_caller(source, miss);
         }
-        Ok(miss)
+        Ok(())
     }
 
     fn see_to(&mut self, PowerLoss { slot, reboots }: PowerLoss) -> Flow {

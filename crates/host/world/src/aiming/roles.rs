@@ -68,6 +68,12 @@ impl World {
         self.plan.episode.members[usize::from(member)].roles.get(role)
     }
 
+    pub(super) fn has_printed_role(&self, group: &Group) -> bool {
+        let mut roles =
+            group.pick.role.iter().flat_map(|name| group.among.iter().flat_map(|it| self.role_of(*it, name)));
+        roles.any(|role| role.printed.is_some())
+    }
+
     pub(super) fn questions_for_role(&self, group: &Group, now_ns: u64) -> Vec<Step> {
         let question = |member: &u16| {
             let name = group.pick.role.as_ref().filter(|_| self.is_up(*member, now_ns))?;

@@ -3,7 +3,7 @@
 use super::super::{Asked, Plan, Power, World};
 use lockstep_device::{Delivery, ToGuest, decode, service::News};
 use lockstep_episode::{
-    Action, Episode, Fault, Member, OwnAction, Pick, Portion, Role, Span, Sweep, SweepAction, SweepAim,
+    Episode, Fault, FaultLine, Member, OwnAction, Pick, Portion, Role, Span, Sweep, SweepAction, SweepAim,
 };
 use lockstep_record::FaultSource;
 use oorandom::Rand64;
@@ -103,8 +103,8 @@ fn each_drawn_fault_hits_or_is_owed_and_all_are_undone_and_a_seed_gives_one_run(
         assert!(world.members.iter().all(|member| member.power == Power::On && !member.frozen), "{seed}");
         assert_eq!(world.events, run(seed, true).0.events, "{seed}");
         let debts = Vec::from_iter(world.own_debts().map(|debt| debt.reason));
-        for Fault { action, at_ns, .. } in world.plan.episode.faults.iter().filter(|fault| !fault.optional) {
-            let line = action.to_line(&world.plan.names);
+        for fault @ Fault { action, at_ns, .. } in world.plan.episode.faults.iter().filter(|fault| !fault.optional) {
+            let line = fault.to_line(&world.plan.names);
             let is_hit = |text: &str| text.starts_with(action.name()) && !text.contains(" of ");
             let is_its = |event: &&lockstep_record::Event| event.at_ns >= *at_ns && is_hit(&event.text);
             let first = world.events.iter().find(is_its);
@@ -118,9 +118,10 @@ fn each_drawn_fault_hits_or_is_owed_and_all_are_undone_and_a_seed_gives_one_run(
 #[test]
 fn drawn_faults_read_back_from_their_lines() {
     for episode in (0..100).map(episode) {
-        for Fault { action, .. } in &episode.faults {
-            let line = action.to_line(&episode.member_names());
-            assert_eq!(episode.parse_fault(&line), Ok(vec![action.clone()]), "{line}");
+        for fault @ Fault { action, aim, is_end, .. } in &episode.faults {
+            let (line, actions) = (fault.to_line(&episode.member_names()), vec![action.clone()]);
+            let same = FaultLine { actions, aim: aim.clone(), is_end: *is_end, optional: false };
+            assert_eq!(episode.parse_fault_line(&line), Ok(same), "{line}");
         }
     }
 }
@@ -131,13 +132,13 @@ fn a_portion_has_its_size_and_the_seed_reaches_every_member() {
         let mut ever = BTreeSet::new();
         for seed in 0..40 {
             let episode = Episode { faults: Vec::new(), ..episode(seed) };
-            let [action @ Action::Aimed(_)] = &episode.parse_fault(&format!("freeze = '{portion} of db'")).unwrap()[..]
-            else {
+            let line = episode.parse_fault_line(&format!("freeze = '{portion} of db'")).unwrap();
+            let [fault @ Fault { aim: Some(_), .. }] = &Vec::from_iter(line.faults_at(TICK_NS))[..] else {
                 panic!("it is one aimed fault")
             };
             let mut world = World::new(Plan::new(episode, Vec::new(), 0, &[0; 5], 0, false), None);
             world.serve_timers(TICK_NS);
-            apply(&mut world, &Fault::new(TICK_NS, action.clone()), FaultSource::Episode);
+            apply(&mut world, fault, FaultSource::Episode);
             let frozen = Vec::from_iter(world.members.iter().filter(|it| it.frozen).map(|it| it.record.index));
             assert_eq!(frozen.len(), size);
             ever.extend(frozen);
@@ -152,7 +153,7 @@ fn the_end_of_a_fault_leaves_a_target_that_something_else_has_started_again() {
     let mut world = World::new(Plan::new(episode.clone(), Vec::new(), 0, &[0; 5], 0, false), None);
     world.serve_timers(0);
     for (nth, line) in (1..).zip(["kill = 'all of db0'", "restart = 'db0'", "kill = 'all of db0', remove = true"]) {
-        let fault = Fault::new(nth * TICK_NS, episode.parse_fault(line).unwrap().remove(0));
+        let fault = episode.parse_fault_line(line).unwrap().faults_at(nth * TICK_NS).next().unwrap();
         apply(&mut world, &fault, FaultSource::Episode);
     }
     assert_eq!(world.life(0).restarts(), 1);

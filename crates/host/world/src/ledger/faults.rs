@@ -1,6 +1,9 @@
 //! An entry for each fault that has come due, which only evidence meets.
 
-use super::{super::life::Author, Need, Waiver, World, cause_of, debt};
+use super::{
+    super::{aiming::AsAsked, life::Author},
+    Need, Waiver, World, cause_of, debt,
+};
 use lockstep_device::{Delay, DiskRequest, NEVER, names::LookupFlaw, service::Doubt};
 use lockstep_episode::{Action, Fault, Shutdown, Signal, units::format_duration};
 use lockstep_record::{
@@ -8,7 +11,10 @@ use lockstep_record::{
     pending::{Claim, Evidence},
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// What a fault has done as it comes due. All but the first two say why that is nothing.
 pub enum Effect {
@@ -40,9 +46,7 @@ pub struct Ledger {
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
     fault: Fault,
-    /// The aimed fault that it carries out.
-    #[serde(default)]
-    aimed: Option<Box<Fault>>,
+    asked: Option<Arc<AsAsked>>,
     /// Who asked for it, or who had taken its member down.
     by: Author,
     waiver: Option<Waiver>,
@@ -63,7 +67,7 @@ fn idle(Fault { at_ns, action, .. }: &Fault) -> IdleFault {
 impl Entry {
     /// The fault as the lineage has it.
     fn as_asked(&self) -> &Fault {
-        self.aimed.as_deref().unwrap_or(&self.fault)
+        self.asked.as_ref().map_or(&self.fault, |asked| &asked.fault)
     }
 
     fn as_idle(&self) -> IdleFault {
@@ -137,7 +141,13 @@ impl Effect {
 
 impl Ledger {
     pub fn is_possible(&self, members: usize) -> bool {
-        super::super::possible::are_valid(self.entries.iter().map(|entry| &entry.fault), members)
+        let is_possible = |entry: &Entry| {
+            let mut chosen = entry.asked.iter().flat_map(|asked| &asked.chosen);
+            super::super::possible::are_valid([&Fault { id: None, is_end: false, ..entry.fault.clone() }], members)
+                && entry.asked.iter().all(|asked| asked.fault.validate(members).is_ok())
+                && chosen.all(|member| usize::from(*member) < members)
+        };
+        self.entries.iter().all(is_possible)
     }
 
     fn open_entry(&mut self, member: u16) -> Option<&mut Entry> {
@@ -164,6 +174,7 @@ impl World {
         let only_undoes = matches!(effect, Effect::NothingToUndo(_))
             || matches!(action, Action::Heal | Action::Thaw { .. } | Action::Remove(_))
             || matches!(action, Action::Link(_) | Action::Disk(_) | Action::Throttle(_) | Action::Lookup(_))
+                && fault.aim.is_none()
                 && action.undoing(self.plan.episode.latency_ns).is_none()
             || matches!(action, Action::Signal(it) if it.signal == Signal::CONT);
         let waiver = (fault.optional.then_some(Waiver::Optional))
@@ -178,7 +189,7 @@ impl World {
         let needs = needs.iter().map(|need| (*need, None)).collect();
         let mut entry = Entry {
             fault: fault.clone(),
-            aimed: self.aiming.caller_of(fault).cloned().map(Box::new),
+            asked: self.aiming.asked(fault).cloned(),
             by,
             waiver,
             needs,
@@ -211,7 +222,8 @@ impl World {
     }
 
     /// Whether a fault that found its member down comes for all of that zone at once, and finds another member up.
-    fn hits_rest_of_zone(&self, Fault { at_ns, action, drawn, .. }: &Fault, effect: &Effect) -> bool {
+    fn hits_rest_of_zone(&self, fault @ Fault { action, drawn, .. }: &Fault, effect: &Effect) -> bool {
+        let at_ns = &self.as_asked(fault).at_ns;
         let was_down = matches!((effect, action), (Effect::Moot(_), _) | (Effect::Idle(_), Action::Shutdown(_)));
         let zone_of = |member: u16| self.plan.episode.members[usize::from(member)].zone.as_ref();
         let Some(zone) = action.member().and_then(zone_of).filter(|_| was_down && !drawn) else { return false };
@@ -223,7 +235,7 @@ impl World {
         };
         let was_up = |member| {
             let life = self.life(member);
-            !life.is_down() || life.stops().iter().any(|stop| stop.origin.0 == *at_ns)
+            !life.is_down() || life.stops().iter().any(|stop| stop.origin.0 == fault.at_ns)
         };
         members.clone().all(is_named) && members.any(|member| Some(member) != action.member() && was_up(member))
     }
@@ -233,15 +245,21 @@ impl World {
         self.slot_of(action.member().unwrap_or(0))
     }
 
+    /// The fault as the lineage has it, while it is being applied.
+    fn as_asked<'a>(&'a self, fault: &'a Fault) -> &'a Fault {
+        self.aiming.asked(fault).map_or(fault, |asked| &asked.fault)
+    }
+
     fn note_idle(&mut self, fault: &Fault, why: &str) {
         self.note_idle_about(None, fault, why);
     }
 
     fn note_idle_about(&mut self, about: Option<u16>, fault @ Fault { at_ns, action, .. }: &Fault, why: &str) {
         let slot = about.map_or(self.keeper(action), |member| self.slot_of(member));
+        let idle = idle(self.as_asked(fault));
         if let Some(member) = slot.map(|slot| &mut self.members[slot]) {
-            member.add_notice(*at_ns, &format!("`{}` {DID_NOTHING} {why}", action.to_line(&self.plan.names)));
-            member.count_idle_fault(idle(self.aiming.caller_of(fault).unwrap_or(fault)));
+            member.add_notice(*at_ns, &format!("`{}` {DID_NOTHING} {why}", fault.to_line(&self.plan.names)));
+            member.count_idle_fault(idle);
         }
     }
 
@@ -303,7 +321,9 @@ impl World {
     pub fn conclude_fault(&mut self) -> Option<String> {
         let is_open = std::mem::take(&mut self.ledger.is_last_open);
         let entry = self.ledger.entries.last().filter(|_| is_open)?;
-        let is_vain_cont = entry.waiver == Some(Waiver::NothingToUndo) && entry.fault.action.names_what_it_needs();
+        let is_vain_cont = entry.waiver == Some(Waiver::NothingToUndo)
+            && entry.fault.aim.is_none()
+            && entry.fault.action.names_what_it_needs();
         entry.miss.as_ref().filter(|_| entry.waiver.is_none() || is_vain_cont).map(|miss| self.reason(entry, miss))
     }
 
@@ -387,16 +407,22 @@ impl World {
 
     /// A fault has been undone before it could do what it was for.
     pub(in super::super) fn note_undone_early(&mut self, action: &Action, (since_ns, by): (u64, Author), why: &str) {
-        let planned = self.lineage.faults_from(since_ns).iter().find(|it| it.at_ns == since_ns && it.action == *action);
-        let fault = planned.cloned().unwrap_or_else(|| Fault::new(since_ns, action.clone()));
-        self.enter(&fault, by, Effect::Acted);
+        let entered = self.ledger.entries.iter().rev().map(|entry| (&entry.fault, entry.as_asked()));
+        let planned = self.lineage.faults_from(since_ns).iter().map(|fault| (fault, fault));
+        let found = entered.chain(planned).find(|(it, _)| it.at_ns == since_ns && it.action == *action);
+        let fault = found.map_or_else(|| Fault::new(since_ns, action.clone()), |(_, asked)| asked.clone());
+        self.note_fault_undone_early(&fault, by, why);
+    }
+
+    pub(in super::super) fn note_fault_undone_early(&mut self, fault: &Fault, by: Author, why: &str) {
+        self.enter(fault, by, Effect::Acted);
         let of_format = self.waiver_of_format();
         if let Some(entry) = self.ledger.entries.last_mut().filter(|_| std::mem::take(&mut self.ledger.is_last_open)) {
             entry.do_nothing(why);
             entry.waiver = entry.waiver.or(of_format);
             entry.waive_if_asked();
         }
-        self.note_idle(&fault, why);
+        self.note_idle(fault, why);
     }
 
     /// Comes before the partitions or a link's MTU change.
@@ -447,7 +473,7 @@ impl World {
     fn collect_uptime(&mut self, index: usize, now_ns: u64) {
         let entry = &self.ledger.entries[index];
         if entry.needs.contains(&(Need::Up, None))
-            && let Some(up_ns) = self.up_ns(&entry.fault).filter(|up_ns| *up_ns < now_ns)
+            && let Some(up_ns) = self.up_ns(&entry.fault, entry.asked.as_deref()).filter(|up_ns| *up_ns < now_ns)
         {
             self.ledger.entries[index].meet(|need| need == Need::Up, up_ns);
         }
@@ -458,13 +484,15 @@ impl World {
             Need::Start => {
                 (need, self.reach_ns(&entry.fault.action).filter(|ns| *ns < entry.ended_ns.unwrap_or(NEVER)))
             }
-            Need::Up if entry.ended_ns.is_none() => (need, met_ns.or_else(|| self.up_ns(&entry.fault))),
+            Need::Up if entry.ended_ns.is_none() => {
+                (need, met_ns.or_else(|| self.up_ns(&entry.fault, entry.asked.as_deref())))
+            }
             _ => (need, met_ns),
         })
     }
 
     fn reason(&self, Entry { fault, .. }: &Entry, lack: &str) -> String {
-        let (line, at) = (fault.action.to_line(&self.plan.names), format_duration(fault.at_ns));
+        let (line, at) = (fault.to_line(&self.plan.names), format_duration(fault.at_ns));
         match lack.rsplit_once(": ").filter(|_| fault.drawn || fault.optional) {
             Some(_) if lack.contains(SHARED) => format!("the fault `{line}` at {at} {lack}"),
             Some((what, _advice)) => format!("the fault `{line}` at {at} {what}"),
@@ -518,8 +546,13 @@ impl World {
         let (mut all, done_ns) = (Vec::new(), self.verdict_ns().unwrap_or(u64::MAX));
         for entry in &self.ledger.entries {
             for (need, lack) in self.lacks(entry, done_ns) {
-                let lack = lack.rsplit_once(": ").map_or(&*lack, |(what, _advice)| what).to_owned();
-                let (at_ns, fault) = (entry.fault.at_ns, entry.fault.action.to_line(&self.plan.names));
+                let lack = lack.rsplit_once(": ").map_or(&*lack, |(what, _advice)| what);
+                // Shards join these by their words, and one aimed fault can come to several plain ones.
+                let lack = match entry.asked.as_ref().filter(|asked| asked.fault.aim.is_some()) {
+                    Some(_) => format!("came to `{}`, which {lack}", entry.fault.to_line(&self.plan.names)),
+                    None => lack.to_owned(),
+                };
+                let (at_ns, fault) = (entry.as_asked().at_ns, entry.as_asked().to_line(&self.plan.names));
                 all.push(UnmetNeed { at_ns, fault, need, lack });
             }
         }

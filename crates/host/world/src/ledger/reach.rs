@@ -1,7 +1,10 @@
 //! From when a fault has members to act on.
 
 use super::{
-    super::life::{Life, Machine},
+    super::{
+        aiming::AsAsked,
+        life::{Author, Life, Machine},
+    },
     World,
 };
 use lockstep_device::NEVER;
@@ -29,7 +32,7 @@ fn enough_ns(action: &Action, time_ns: impl Fn(u16) -> Option<u64>) -> Option<u6
 impl Life {
     /// Since when a condition has had something to act on here. No file can foresee a guest's or a client's stop.
     fn up_ns(&self, condition: &Action) -> Option<u64> {
-        let is_asked = self.holder(condition).is_some_and(|by| by.asks());
+        let is_asked = self.holder(condition, Author::File).is_some_and(|by| by.asks());
         let is_down = match condition.plain() {
             Action::Throttle(_) => self.is_down(),
             _ => matches!(self.machine(), Machine::Off { .. }),
@@ -53,13 +56,18 @@ impl World {
     }
 
     /// Since when they have been up, if they are. A fault of a whole table or zone needs only some of those.
-    pub(super) fn up_ns(&self, Fault { at_ns, action, drawn, .. }: &Fault) -> Option<u64> {
+    pub(super) fn up_ns(&self, fault @ Fault { action, drawn, .. }: &Fault, asked: Option<&AsAsked>) -> Option<u64> {
         let up_ns = |action: &Action| enough_ns(action, |member| self.life(member).up_ns(action));
         if up_ns(action).is_some() || matches!(action.plain(), Action::Partition(_)) {
             return up_ns(action);
         }
+        let Fault { at_ns, aim, .. } = asked.map_or(fault, |asked| &asked.fault);
         let due = self.lineage.faults_from(*at_ns).iter().take_while(|it| it.at_ns == *at_ns);
-        let alike = due.filter(|it| it.drawn == *drawn && it.action.name() == action.name()).map(|it| &it.action);
+        let alike = due.filter(|it| it.drawn == *drawn && it.action.name() == action.name() && it.aim == *aim);
+        let alike = alike.map(|it| &it.action);
+        if let Some((group, chosen)) = asked.and_then(|asked| Some((asked.fault.group()?, &asked.chosen))) {
+            return alike.flat_map(|action| group.fill(action, chosen)).find_map(|sibling| up_ns(&sibling));
+        }
         let named = BTreeSet::from_iter(alike.clone().flat_map(Action::members));
         let groups = Vec::from_iter(action.members().into_iter().map(|member| self.group_among(&named, member)));
         let is_sibling = |other: &&Action| other.members().iter().zip(&groups).all(|(it, group)| group.contains(it));

@@ -63,9 +63,9 @@ impl World {
     }
 
     fn debts_of_late_faults(&self, done_ns: u64) -> Option<Claim> {
-        let Fault { action, at_ns, drawn, .. } =
+        let fault @ Fault { at_ns, drawn, .. } =
             self.faults_after(done_ns).filter(|fault| fault.is_awaited()).min_by_key(|fault| fault.drawn)?;
-        let what = format!("the fault `{}` at {}", action.to_line(&self.plan.names), format_duration(*at_ns));
+        let what = format!("the fault `{}` at {}", fault.to_line(&self.plan.names), format_duration(*at_ns));
         let advice = match drawn {
             true => "make the run longer, or lower the sweep's `faults` or `gap`",
             false => "make the run longer, or give the fault `optional = true`",
@@ -75,8 +75,8 @@ impl World {
 
     fn debt_of_aiming(&self, done_ns: u64) -> Option<Claim> {
         let undecided = self.aiming.undecided(done_ns).filter(|(fault, ..)| !fault.optional);
-        let (Fault { action, at_ns, drawn, .. }, _, lack) = undecided.min_by_key(|(fault, ..)| fault.drawn)?;
-        let (line, at) = (action.to_line(&self.plan.names), format_duration(*at_ns));
+        let (fault @ Fault { at_ns, drawn, .. }, _, lack) = undecided.min_by_key(|(fault, ..)| fault.drawn)?;
+        let (line, at) = (fault.to_line(&self.plan.names), format_duration(*at_ns));
         let reason = format!("the verdict came before the fault `{line}` at {at} had {lack}: make the run longer");
         Some(debt(cause_of(*drawn, Cause::MissedFault), reason))
     }
@@ -85,7 +85,7 @@ impl World {
     pub(super) fn debts_of_aiming_so_far(&self, now_ns: u64) -> impl Iterator<Item = Claim> {
         let is_owed = |fault: &Fault, by| by == Author::Caller && !fault.optional && self.lineage.is_since_fork(fault);
         self.aiming.undecided(now_ns).filter(move |(fault, by, _)| is_owed(fault, *by)).map(|(fault, _, lack)| {
-            let (line, at) = (fault.action.to_line(&self.plan.names), format_duration(fault.at_ns));
+            let (line, at) = (fault.to_line(&self.plan.names), format_duration(fault.at_ns));
             let reason = format!("the fault `{line}` at {at} has not yet {lack}: let the cluster run on");
             Claim { done_ns: [fault.at_ns, u64::MAX], ..debt(Cause::MissedFault, reason) }
         })

@@ -92,7 +92,7 @@ impl World {
             return Vec::new();
         } else if !self.services.are_used()
             && !self.is_in_step(self.members[slot].record.index)
-            && !matches!(news, News::Exited { by_fault: true, .. } | News::Resumed(_) | News::Cut { .. })
+            && !matches!(news, News::Exited { .. } | News::Resumed(_) | News::Cut { .. })
             && !matches!(news, News::ErrandEnded { .. } | News::Role { .. })
         {
             return Vec::new();

@@ -67,13 +67,18 @@ impl World {
         let ending = (0..).zip(&self.lives).filter(|(_, life)| life.is_running() && life.signaller() != Author::Itself);
         self.services.quiet.ending = ending.map(|(member, _)| member).collect();
         let (plan, mut undoings) = (self.plan.clone(), self.steps_back(now_ns));
-        let lasting = self.faults_in_force().filter(|(fault, _)| self.may_undo(fault));
-        for (fault, origin) in Vec::from_iter(lasting.map(|(fault, origin)| (fault.clone(), origin))) {
+        let lasting = self.plain_faults_in_force().filter(|(fault, ..)| self.may_undo(fault));
+        for (fault, origin, key) in Vec::from_iter(lasting.map(|(fault, origin, key)| (fault.clone(), origin, key))) {
             if self.services.tests.forbid_faults() {
                 self.note_undone_early(&fault, origin, UNDONE_FOR_FIRST);
             }
             undoings.extend(fault.undoing(plan.episode.latency_ns));
-            self.void.extend((!origin.1.asks()).then_some((fault, origin.1 == Author::Draw)));
+            self.note_void(&fault, origin, key);
+        }
+        for (fault, by) in self.end_hunts(now_ns) {
+            if self.services.tests.forbid_faults() {
+                self.note_fault_undone_early(&fault, by, UNDONE_FOR_FIRST);
+            }
         }
         undoings.dedup_by(|one, other| (&*one, &*other) == (&Action::Heal, &Action::Heal));
         undoings.extend(self.ended_by_signals().map(|member| Action::Relaunch { member }));

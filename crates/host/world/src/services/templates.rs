@@ -5,7 +5,7 @@ use lockstep_device::{
     NEVER, ToGuest,
     service::{News, TestKind as Kind},
 };
-use lockstep_episode::{Action, mutes_test};
+use lockstep_episode::{Action, Fault, mutes_test};
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -390,10 +390,22 @@ impl World {
         self.services.tests.running.insert(id, command);
     }
 
+    /// The first and the last command run without faults, so they start when every undoing has finished.
+    pub(in super::super) fn fault_that_tests_await(&self) -> Option<&Fault> {
+        let tests = &self.services.tests;
+        self.aiming
+            .acting()
+            .next()
+            .filter(|_| matches!(tests.phase, Phase::First | Phase::Last) && tests.queued.is_some())
+    }
+
     fn start_queued(&mut self, now_ns: u64) {
         let tests = &self.services.tests;
         let is_alone = tests.running.values().all(|running| running.kind == Kind::Anytime);
-        if let Some(command) = tests.queued.clone().filter(|command| is_alone && self.can_run(command, now_ns)) {
+        let may_start = is_alone
+            && !(tests.phase == Phase::First && self.services.quiet.is_new)
+            && self.fault_that_tests_await().is_none();
+        if let Some(command) = tests.queued.clone().filter(|command| may_start && self.can_run(command, now_ns)) {
             self.services.tests.queued = None;
             self.start_test(command, now_ns);
         }

@@ -411,7 +411,7 @@ impl<'a> Steering<'a> {
 
     pub async fn fault(self, id: ClusterId, line: &str) -> Result<Reading> {
         let episode = self.check_steerable(id).await?;
-        let FaultLine { actions, optional } =
+        let FaultLine { actions, aim, is_end, optional } =
             episode.parse_fault_line(line).map_err(|error| ErrorKind::BadInput.because(error))?;
         actions.iter().try_for_each(|it| episode.check_aim(it)).map_err(|error| ErrorKind::BadInput.because(error))?;
         let parts = self.leader.farm().cluster(id)?.parts.len();
@@ -425,9 +425,9 @@ impl<'a> Steering<'a> {
             | Action::Readdress(_) => action.member().map_or(0, |member| part_of(member.into(), parts)),
             _ => 0,
         });
-        let calls = by_part
-            .into_iter()
-            .map(|(part, actions)| self.leader.call(id, part, Command::Fault(FaultLine { actions, optional })));
+        let calls = by_part.into_iter().map(|(part, actions)| {
+            self.leader.call(id, part, Command::Fault(FaultLine { actions, aim: aim.clone(), is_end, optional }))
+        });
         let calls = self.leader.obey(Subject::Cluster(id), || Vec::from_iter(calls))?;
         reading(join_all(calls).await.into_iter().collect::<Result<Vec<_>>>()?.pop().ok_or_else(unexpected)?)
     }

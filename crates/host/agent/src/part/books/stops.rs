@@ -41,6 +41,8 @@ pub struct Stops {
     unanswered: BTreeMap<u64, (StopReason, When, Option<Waiter>)>,
     last_ticket: u64,
     ticks: Ticks,
+    /// The clients that wait for an aimed fault to hit, with the times at which they asked.
+    pub hunters: Vec<(u64, Responder<Answer>)>,
 }
 
 /// The ticks that are on the cluster's schedule. Nothing takes one off before its time, so none may be booked twice.
@@ -84,7 +86,7 @@ pub enum Waiter {
 
 impl Stops {
     pub fn new(part: u16) -> Self {
-        Self { part, unanswered: BTreeMap::new(), last_ticket: 0, ticks: Ticks::default() }
+        Self { part, unanswered: BTreeMap::new(), last_ticket: 0, ticks: Ticks::default(), hunters: Vec::new() }
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -115,11 +117,12 @@ impl Stops {
 
     /// Whether a request of a client's has yet to be carried out. A checkpoint only fills a cache, so nobody would miss it.
     pub fn has_callers(&self) -> bool {
-        self.unanswered.values().any(|(reason, When(_, rank), waiter)| match waiter {
-            _ if *rank == When::CHECKPOINT => false,
-            None => matches!(reason, StopReason::Visit { .. } | StopReason::Leave { .. }),
-            Some(waiter) => !matches!(waiter, Waiter::Guest { .. }),
-        })
+        !self.hunters.is_empty()
+            || self.unanswered.values().any(|(reason, When(_, rank), waiter)| match waiter {
+                _ if *rank == When::CHECKPOINT => false,
+                None => matches!(reason, StopReason::Visit { .. } | StopReason::Leave { .. }),
+                Some(waiter) => !matches!(waiter, Waiter::Guest { .. }),
+            })
     }
 
     /// What guests have asked for. They wait for it in a fork's copy too, while clients wait only on the source.

@@ -150,7 +150,7 @@ impl Fork<'_> {
 
     fn check_fork(&self, specs: &[CopySpec]) -> Result<Grant<'static>, Error> {
         for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
-            self.books.world.check_fault(&fault.action).map_err(Error::Refused)?;
+            self.books.world.check_fault(fault).map_err(Error::Refused)?;
         }
         let books_bytes = self.books.world.heap_bytes() + self.books.recorder.kept_bytes();
         let (mut copy_bytes, mut shared_bytes) = (books_bytes as u64, 0);
