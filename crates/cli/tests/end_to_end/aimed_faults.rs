@@ -36,7 +36,7 @@ fn a_role_is_told_by_a_line_or_a_command_and_its_end_goes_to_whoever_was_hit_als
         (13, "link = { from = 'asked', to = 'others', loss = 1 }"),
         (23, "kill = 'slow'\nlasting = '7s'"),
     ];
-    let episode = format!("fork_at = '14s'\n{}{DB}{}[[branch]]\nname = 'b'", judge(35), faults(&planned));
+    let episode = format!("fork_at = '14s'\n{}{DB}{}[[branch]]\nname = 'b'", judge(40), faults(&planned));
     on_one_host_and_on(2, &episode, |run| {
         let link = |to| format!(r#"13 link = {{ from = "db1", to = "{to}", latency = "0s", loss = 1.0 }}, add = true"#);
         let expected = [
@@ -48,7 +48,7 @@ fn a_role_is_told_by_a_line_or_a_command_and_its_end_goes_to_whoever_was_hit_als
             &link("db2"),
             r#"22 partition = [["db1"], ["db0", "db2"]], remove = true"#,
             r#"28 kill = "db2""#,
-            r#"30 restart = "db2""#,
+            r#"35 restart = "db2""#,
         ];
         assert_eq!(hits(run, "episode.b"), expected);
         assert_eq!(run.shell("find out -name marks -exec cat {} +"), "begun db0\nundone\n");
@@ -66,7 +66,10 @@ fn a_fault_that_finds_no_target_or_whose_action_fails_is_no_pass() {
             &[(1, "run = { member = 'db1', action = 'broken' }")],
             "db1 could not run `broken` (no such peer, exit code 3)",
         ),
-        (&[(1, "freeze = 'slow'\nlasting = '2s'")], "it was ended before it had found its targets"),
+        (
+            &[(1, "freeze = 'slow'"), (3, "freeze = 'slow'\nremove = true")],
+            "it was ended before it had found its targets",
+        ),
         (&[(33, "freeze = 'slow'")], "the verdict came before the fault"),
     ];
     let scratch = Scratch::new();

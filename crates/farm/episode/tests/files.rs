@@ -273,7 +273,9 @@ fn an_episode_of_version_1_keeps_its_meaning() {
     );
 
     // The same seed still generates the same faults, with the same recovery actions.
-    let today = read(&include_str!("version_1.toml").replace("2h", "2s")).unwrap();
+    let mut today = read(&include_str!("version_1.toml").replace("2h", "2s")).unwrap();
+    let faults = today.branches.iter_mut().flat_map(|branch| &mut branch.faults);
+    faults.for_each(|fault| (fault.id, fault.is_end) = (None, false));
     let drawn = |episode: &Episode| format!("{:?}", episode.branches).replace("Some(false)", "None");
     assert_eq!(drawn(&stored), drawn(&today));
 }
