@@ -45,17 +45,20 @@ BROKEN = "linearizable"
     ("steps", "reason"),
     [
         ("h.write(Key.A, 1, int); h.read_all(lambda: {'a': 1}); h.read_all(lambda: {b'a': 1})", None),
-        ("asyncio.run(h.compare_and_set('a', 5, 6, lambda: give(False)))", None),
+        ("asyncio.run(h.compare_and_set('a', 5, 6, lambda: give(False))); write(); h.read('a', lambda: 1)", None),
         ("asyncio.run(h.write('a', 1, lambda: give(0))); asyncio.run(h.read('a', lambda: give(None)))", BROKEN),
         ("h.write('a', 2**62, int); h.read('a', lambda: 2.0**62)", None),
         ("n = 1700000000123456800; h.write('a', n, int); h.read('a', lambda: float(n))", BROKEN),
         ("in_child('fork'); h.read_all(lambda: {'a': 1})", None),
         ("in_child('fork'); h.read_all(dict)", BROKEN),
-        ("in_child('spawn'); h.read_all(dict)", "was not forked"),
-        ("in_child('forkserver'); h.read_all(dict)", "was not forked"),
-        ("import pickle; pickle.dumps(h)", "exited with 1"),
+        ("in_child('spawn'); h.read_all(dict)", BROKEN),
+        ("in_child('forkserver'); h.read_all(dict)", BROKEN),
+        ("import pickle; g = pickle.loads(pickle.dumps(h)); write(); g.read_all(dict)", BROKEN),
         ("import copy; g = copy.copy(h); in_child('fork'); g.read_all(dict)", BROKEN),
-        ("fault(clock={'member': 'm', 'ahead': '1s', 'drift': None}, optional=None); write()", None),
+        (
+            "fault(clock={'member': 'm', 'ahead': '1s', 'drift': None}, optional=None);write();h.read('a', lambda: 1)",
+            None,
+        ),
     ],
 )
 def test_a_driver_gets_the_verdict_of_what_it_did(
@@ -93,10 +96,20 @@ IDLE = "none of its operations completed"
         ("()", "pass", "incomplete", IDLE),
         ("()", "attempt(lambda: h.write('a', 1, refuse)); attempt(lambda: h.read('a', refuse))", "incomplete", IDLE),
         ("OSError", "attempt(lambda: h.write('a', 1, refuse))", "incomplete", IDLE),
-        ("()", "h.check(); attempt(lambda: h.write('a', 1, refuse)); h.write('b', 1, int)", "pass", ""),
+        (
+            "()",
+            "h.check(); attempt(lambda: h.write('a', 1, refuse)); h.write('b', 1, int); h.read('b', lambda: 1)",
+            "pass",
+            "",
+        ),
         ("KeyError", "attempt(lambda: h.write('a', 1, refuse)); h.read('a', lambda: 1)", "pass", ""),
         ("OSError", "attempt(lambda: h.write('a', 1, refuse)); h.read('a', lambda: 1)", "fail", BROKEN),
-        ("OSError", "attempt(lambda: h.write('a', 1, refuse)); h.read_all(dict)", "pass", ""),
+        (
+            "OSError",
+            "attempt(lambda: h.write('a', 1, refuse)); h.write('b', 1, int); h.read_all(lambda: {'b': 1})",
+            "pass",
+            "",
+        ),
         (
             "OSError",
             "in_child('fork'); attempt(lambda: asyncio.run(h.compare_and_set('a', 1, 2, refuse_later)));"

@@ -160,7 +160,7 @@ fn an_assertion_that_stdio_is_never_told_to_flush_arrives() {
 fn a_history_or_an_assertion_that_cannot_be_read_is_no_pass() {
     let history = |key, end| {
         format!(
-            r#"{{"lockstep_history":{{"name":"h","key":{key},"operations":[{{"action":{{"read":null}},"call_ns":5,{end}"#
+            r#"{{"lockstep_history":{{"name":"h","key":{key},"operations":[{{"action":{{"write":1}},"call_ns":1,"return_ns":2}},{{"action":{{"read":1}},"call_ns":5,{end}"#
         )
     };
     for (line, newline, outcome) in [
@@ -334,7 +334,8 @@ else: file = os.open(output, os.O_RDWR | os.O_CREAT); os.ftruncate(file, 0); os.
 fn a_history_is_checked_exactly_and_as_it_was_at_one_moment() {
     let write = |value| format!("h.write('x', {value}, lambda: None)");
     // The swap is refused for a later write, both as soon as the check has begun to write its line.
-    let overtaken = "import sys, threading; go = threading.Event(); h.write('x', 1, lambda: None)
+    let overtaken =
+        "import sys, threading; go = threading.Event(); h.write('x', 1, lambda: None); h.read('x', lambda: 1)
 def refuse(): go.wait(); h.write('x', 2, lambda: None); return False
 other = threading.Thread(target=h.compare_and_set, args=('x', 1, 3, refuse)); other.start(); other.join(1)
 def interrupt(frame, event, function):
@@ -593,17 +594,22 @@ fn a_history_that_two_members_share_is_no_pass_on_one_host_or_two() {
         let script = format!("from lockstep_guest import *; h = History({name:?}); {steps}; h.check()");
         verdict_member(member, &["python3", "-c", &script]) + "env = { PYTHONPATH = '/run/lockstep' }\n"
     };
-    let operations = r#"[{"action":{"write":1},"call_ns":0,"return_ns":1}]"#;
+    let operations =
+        r#"[{"action":{"write":1},"call_ns":0,"return_ns":1},{"action":{"read":1},"call_ns":2,"return_ns":3}]"#;
     let whole = format!(r#"{{"lockstep_history":{{"name":"kv","key":"x","operations":{operations}}}}}"#);
     let of_whole_keys = verdict_member("writer", &["sh", "-c", &format!("echo '{whole}' > /run/lockstep/assertions")]);
-    let of_operations = driver("writer", "kv", "h.write('x', 1, int); h.check()");
+    let of_operations = driver("writer", "kv", "h.write('x', 1, int); h.read('x', lambda: 1); h.check()");
     for (writer, name, outcome) in [
         (&of_operations, "kv", "fail"),
         (&of_operations, "other", "pass"),
         (&of_whole_keys, "kv", "incomplete"),
         (&of_whole_keys, "other", "pass"),
     ] {
-        let reader = driver("reader", name, "sleep_until(10); h.read('x', lambda: None)");
+        let reader = driver(
+            "reader",
+            name,
+            "sleep_until(10); h.read('x', lambda: None); h.write('x', 2, int); h.read('x', lambda: 2)",
+        );
         for hosts in [&[][..], crate::support::TWO_HOSTS] {
             let scratch = Scratch::new();
             scratch.run(&format!("{writer}{reader}"), hosts);

@@ -116,7 +116,7 @@ fn orders(spans: &[[usize; 2]]) -> impl Iterator<Item = Vec<usize>> {
 }
 
 #[test]
-fn a_set_is_sound_just_if_some_order_explains_each_element() {
+fn a_set_is_sound_just_if_one_order_explains_all_elements() {
     let mut counts = [0; 2];
     for seed in 0..3000 {
         let luck = &mut StdRng::seed_from_u64(seed);
@@ -128,7 +128,7 @@ fn a_set_is_sound_just_if_some_order_explains_each_element() {
             let place = order.iter().position(|it| *it == add).unwrap();
             order.iter().enumerate().all(|(nth, it)| *it < 2 || reads[*it].contains(&add) == (nth > place))
         };
-        let exists = (0..2).all(|add| orders(&spans).any(|order| explains(&order, add)));
+        let exists = orders(&spans).any(|order| (0..2).all(|add| explains(&order, add)));
         let text = text_of(&spans, &operations);
         assert_eq!(judge(&text, Set, Linearizable).anomalies.is_empty(), exists, "{text}");
         counts[usize::from(exists)] += 1;
@@ -162,13 +162,13 @@ fn a_write_must_succeed_soon_after_the_last_fault_if_clients_try() {
     // Each operation takes the first of two seconds. The fault ends at 1.5 s, so a write is due by 6.5 s.
     let over = Faults::Over { last_ns: Some(1_500_000_000), now_ns: 60_000_000_000 };
     for (operations, faults, expected) in [
-        ("write 1; write 2!; write 3", over, "pass"),
+        ("write 1; write 2!; write 3; read 3", over, "pass"),
         ("write 1; write 2!; write 2?; write 2!; write 3", over, "late-recovery"),
         ("write 1; write 2!; read 1; read 1; write 3!", over, "late-recovery"),
         ("write 1; write 2!", over, "did not keep writing"),
         ("write 1; read 1; read 1; read 1; write 3", over, "did not keep writing"),
-        ("write 1; write 2", Faults::Ongoing, "before its faults were over"),
-        ("write 1", Faults::Over { last_ns: None, now_ns: 5 }, "pass"),
+        ("write 1; write 2", Faults::Ongoing { last_ns: None, is_calm: false }, "before its faults were over"),
+        ("write 1; read 1", Faults::Over { last_ns: None, now_ns: 5 }, "pass"),
     ] {
         let mut reader =
             Reader::new(Settings { model: Some(Register), recovers_within: Some(5.0), ..Settings::default() });
@@ -201,8 +201,8 @@ fn what_the_last_read_lacks_is_lost_only_once_it_has_had_time_to_arrive() {
             (Some(3.0), Faults::Unknown, loss),
             (Some(3.0), over(2), loss),
             (Some(3.0), over(4), "may only be late"),
-            (Some(3.0), Faults::Ongoing, "may only be late"),
-            (Some(0.0), Faults::Ongoing, loss),
+            (Some(3.0), Faults::Ongoing { last_ns: None, is_calm: false }, "may only be late"),
+            (Some(0.0), Faults::Ongoing { last_ns: None, is_calm: false }, loss),
         ] {
             let (model, level) = (Some(model), Some(level));
             let mut reader = Reader::new(Settings { model, level, settles_within, ..Settings::default() });

@@ -68,6 +68,7 @@ fn a_malformed_history_is_unchecked_and_its_line_is_named() {
 
 #[test]
 fn members_histories_are_joined_in_time_and_one_members_instances_are_not() {
+    const UNREAD: &str = "h checks nothing, since no completed read of it saw a write";
     let kept = |member: &str, at_ns, function: &str, value: &str| {
         let fields = [r#""type":"open","model":"register""#, r#""type":"invoke""#, r#""type":"ok""#];
         let line = |fields| {
@@ -78,10 +79,10 @@ fn members_histories_are_joined_in_time_and_one_members_instances_are_not() {
     let causes =
         |texts: &[&[u8]]| Vec::from_iter(kept::judge(texts, 9, Settings::default(), Faults::Unknown).iter().map(cause));
     let write = kept("a", 5, "write", "1");
-    for (at_ns, expected) in [(4, "pass"), (6, "nonlinearizable"), (10, "pass")] {
+    for (at_ns, expected) in [(4, UNREAD), (6, "nonlinearizable"), (10, UNREAD)] {
         assert_eq!(causes(&[&write, &kept("b", at_ns, "read", "null")]), [expected]);
     }
-    assert_eq!(causes(&[&[write, kept("a", 6, "read", "null")].concat()]), ["pass", "pass"]);
+    assert_eq!(causes(&[&[write, kept("a", 6, "read", "null")].concat()]), [UNREAD, UNREAD]);
 }
 
 proptest! {
