@@ -1,10 +1,12 @@
 package guest
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"sync/atomic"
 )
 
@@ -41,7 +43,10 @@ type Client struct {
 	node    string
 }
 
-// An Operation is one of the model's. Only a register's and a log's have a Key. Value must be fit for encoding/json.
+// An Operation is one of the model's. Only a register's and a log's have a Key, which may be any string or []byte.
+//
+// Value is recorded with encoding/json. Do panics on one that this would alter: a string that is not UTF-8, or a struct
+// with an unexported field that is set. Give binary values as []byte, both where they are written and where they are read.
 type Operation struct {
 	F     string `json:"f"`
 	Key   any    `json:"key,omitempty"`
@@ -60,6 +65,15 @@ type line struct {
 
 var clients atomic.Int64
 
+// Containers of one member have the same process ids.
+var program = func() string {
+	var tag [3]byte
+	if _, err := rand.Read(tag[:]); err != nil {
+		panic(err)
+	}
+	return fmt.Sprintf("%x.%d", tag, os.Getpid())
+}()
+
 // Open begins a history, or joins the one that has this name.
 func Open(name string, settings Settings) *History {
 	history := &History{name}
@@ -69,7 +83,7 @@ func Open(name string, settings Settings) *History {
 
 // Client returns a new client, which talks to a node.
 func (h *History) Client(node string) *Client {
-	return &Client{h, fmt.Sprintf("%d-%d", os.Getpid(), clients.Add(1)), node}
+	return &Client{h, fmt.Sprintf("%s-%d", program, clients.Add(1)), node}
 }
 
 // Check has Lockstep check the operations so far, as it also does when the member's command exits with 0.
@@ -81,6 +95,7 @@ func (h *History) Check() {
 // Do records an operation that a function performs, and returns what that returns: what it read, a transaction's
 // steps with their reads, whether a "cas" replaced the value, or the offset that a "send" got.
 func (c *Client) Do(operation Operation, perform func() (any, error)) (any, error) {
+	operation.Key = keyText(operation.Key)
 	record := func(kind, problem string) {
 		c.history.record(line{Type: kind, Process: c.name, Node: c.node, Error: problem, Operation: &operation})
 	}
@@ -106,7 +121,9 @@ func (o *Operation) complete(result any) {
 		}
 	case "send":
 		o.Value = []any{result, o.Value}
-	case "read", "read-all", "txn", "dequeue", "drain", "poll":
+	case "read-all":
+		o.Value = withKeyTexts(result)
+	case "read", "txn", "dequeue", "drain", "poll":
 		o.Value = result
 	}
 }
@@ -114,6 +131,9 @@ func (o *Operation) complete(result any) {
 func (h *History) record(fields line) {
 	fields.History = h.name
 	text, err := json.Marshal(fields)
+	if err == nil && fields.Operation != nil {
+		err = survives(reflect.ValueOf(*fields.Operation))
+	}
 	if err == nil {
 		err = write("assertions", append(text, '\n'))
 	}

@@ -187,6 +187,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 - [Serving Antithesis's SDKs](antithesis-sdks.md). Guests get a `libvoidstar.so` of Lockstep's own, through which the SDKs report assertions and get random numbers.
 - [Where a history is checked](history-checker.md). Histories are checked in the agent, with a bound on steps and not on time, so every host gives the same verdict.
 - [Histories that prove nothing](histories-that-prove-nothing.md). A history with no completed operation is `incomplete`, and a driver declares which errors mean that nothing happened. *Partly superseded by [joining-histories](joining-histories.md).*
+- [One proof for all histories](one-proof-for-histories.md). One gate makes every pass, and each model is held against a search of all orders.
 - [Joining histories](joining-histories.md). Each operation is written as it happens and stamped with cluster time, so several members' histories can be joined.
 - [Checking transactions](checking-transactions.md). The checker of isolation levels is Lockstep's own, and its verdict needs only a graph's components.
 

@@ -226,6 +226,14 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [voidstar-placeholder-installed-later-swallows-assertions](voidstar-placeholder-installed-later-swallows-assertions.md) | A placeholder library that came after the boot swallowed assertions | assertions | false pass | fixed |
 | [wait-for-takes-an-async-probe-for-true](wait-for-takes-an-async-probe-for-true.md) | `wait_for` took an `async` probe for true | assertions | false pass | fixed |
 | [whole-false-assertion-is-held-past-the-verdict](whole-false-assertion-is-held-past-the-verdict.md) | A whole false assertion was held past the verdict | assertions | false pass | fixed |
+| [register-that-was-never-read-passes](register-that-was-never-read-passes.md) | A register that was never read passed | assertions | false pass | fixed |
+| [writes-lost-with-the-drivers-power-are-never-read-back](writes-lost-with-the-drivers-power-are-never-read-back.md) | Writes that were lost with the driver's power were never read back | assertions | false pass | fixed |
+| [store-that-refuses-all-writes-counts-as-recovered](store-that-refuses-all-writes-counts-as-recovered.md) | A store that refused all writes counted as recovered | assertions | false pass | fixed |
+| [set-read-that-no-order-explains-passes](set-read-that-no-order-explains-passes.md) | A read of a set that no order explains passed | assertions | false pass | fixed |
+| [log-whose-polls-skip-messages-passes](log-whose-polls-skip-messages-passes.md) | A log whose polls skipped messages passed | assertions | false pass | fixed |
+| [replica-that-never-catches-up-passes-as-eventually-consistent](replica-that-never-catches-up-passes-as-eventually-consistent.md) | A replica that never caught up passed as eventually consistent | assertions | false pass | fixed |
+| [go-history-takes-different-binary-values-for-one](go-history-takes-different-binary-values-for-one.md) | Go's library took different binary values for one | assertions | false pass | fixed |
+| [history-with-no-model-goes-unchecked](history-with-no-model-goes-unchecked.md) | A history with no model went unchecked | assertions | false pass | fixed |
 | [broken-history-within-bound-is-undecided](broken-history-within-bound-is-undecided.md) | A broken history within the stated bound was `incomplete` | assertions | wrong answer | fixed |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | assertions | wrong answer | fixed |
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | assertions | wrong answer | fixed |
@@ -240,6 +248,11 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [restarted-driver-inherits-its-clients](restarted-driver-inherits-its-clients.md) | A restarted driver inherits its clients | assertions | wrong answer | fixed |
 | [sound-templates-are-called-misplaced](sound-templates-are-called-misplaced.md) | Sound templates were called misplaced | assertions | wrong answer | fixed |
 | [truthy-condition-in-a-forked-worker-ends-the-run](truthy-condition-in-a-forked-worker-ends-the-run.md) | A truthy condition in a forked worker ended the run | assertions | wrong answer | fixed |
+| [last-read-never-tries-the-nodes-that-answer](last-read-never-tries-the-nodes-that-answer.md) | The last read never tried the nodes that answered | assertions | wrong answer | fixed |
+| [set-workload-outgrows-the-limit-in-minutes](set-workload-outgrows-the-limit-in-minutes.md) | The set workload outgrew the limit in minutes | assertions | wrong answer | fixed |
+| [sound-store-gets-no-verdict-from-the-rw-register-workload](sound-store-gets-no-verdict-from-the-rw-register-workload.md) | A sound store got no verdict from the rw-register workload | assertions | wrong answer | fixed |
+| [lost-messages-get-no-verdict-after-a-drivers-kill](lost-messages-get-no-verdict-after-a-drivers-kill.md) | Lost messages got no verdict after a driver's kill | assertions | wrong answer | fixed |
+| [base-run-takes-its-branchs-faults-for-over-and-fails-a-history](base-run-takes-its-branchs-faults-for-over-and-fails-a-history.md) | A base run took its branch's faults for over, and failed a history | assertions | wrong answer | fixed |
 | [open-stand-in-has-no-path](open-stand-in-has-no-path.md) | An open stand-in for the assertions' file had no path | assertions | lesser | fixed |
 | [refused-fault-is-asked-for-twice](refused-fault-is-asked-for-twice.md) | The drivers' library asked twice for a fault that was refused | assertions | lesser | fixed |
 | [static-shell-gets-the-sdks-notice](static-shell-gets-the-sdks-notice.md) | A script got the notice about `get_random()` | assertions | lesser | fixed |

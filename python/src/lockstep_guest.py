@@ -9,20 +9,29 @@ import contextlib
 import itertools
 import json
 import os
+import queue
 import random
+import socket
 import subprocess
 import sys
 import threading
 import time
+import zlib
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Hashable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple, NoReturn, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar, cast
 
 __all__ = ["History", "NotDone", "Operation", "branch", "exec", "fault", "say", "sleep_until", "wait_for"]
 
 _FOLDER = Path("/run/lockstep")
 T = TypeVar("T")
+# Containers of one member have the same process ids.
+_PROGRAM = os.urandom(3).hex()
+# Once everything has been read back, each other node has so long for each read.
+_OTHER_NODES_SECONDS = 10
+# So many keys in a row that hold nothing end the search for those of a driver's earlier lives.
+_EMPTY_KEYS = 16
 
 
 def say(text: str) -> None:
@@ -141,7 +150,7 @@ class History:
         self,
         name: str = "the history",
         *,
-        model: str | None = None,
+        model: str | None = "register",
         level: str | None = None,
         failed_on: type[Exception] | tuple[type[Exception], ...] = (),
         recovers_within: float | None = None,
@@ -155,22 +164,9 @@ class History:
         may_lag = model in ("queue", "log") or level == "eventually-consistent"
         self._lag = settles_within if may_lag else None
         self._settings["settles_within"] = self._lag
-        # With no model it is checked apart from the member's other histories, and only on request.
-        self._instance = None if model else os.urandom(4).hex()
-        self._is_open = False
         # The clients that wait for an operation.
         self._busy: dict[object, object] = {}
-        # A child that is not forked imports the main module again, and so gets an instance that nobody checks.
-        processes = sys.modules.get("multiprocessing")
-        self._is_stray = bool(not model and processes and getattr(processes.current_process(), "_inheriting", False))
-        if model:
-            self._note(type="open", **self._settings)
-
-    def __copy__(self) -> History:
-        return self
-
-    def __reduce__(self) -> NoReturn:
-        raise TypeError(f"nobody would check a copy of {self._name}; let forked processes inherit it")
+        self._note(type="open", **self._settings)
 
     def write(self, key: Hashable, value: object, do: Callable[[], T], **who: str | int | None) -> T:
         return self.perform("write", value, do, key=key, **who)
@@ -202,9 +198,22 @@ class History:
 
         A ``client`` does one operation at a time. By default each thread is one.
         """
+        return self._record(f, value, do, key, client, node, is_final=False)
+
+    def _record(
+        self,
+        f: str,
+        value: object,
+        do: Callable[[], T],
+        key: Hashable,
+        client: str | int | None,
+        node: str | int | None,
+        *,
+        is_final: bool,
+    ) -> T:
         value, mark = _frozen(value), object()
         if client is None:
-            client = f"{os.getpid()}.{threading.get_native_id()}"
+            client = f"{_PROGRAM}.{os.getpid()}.{threading.get_native_id()}"
             if self._busy.setdefault(client, mark) is not mark:
                 client = f"{client}.{next(_numbers)}"
         has_key = self._model in ("register", "log") and f != "read-all"
@@ -226,7 +235,7 @@ class History:
                 )
                 raise
 
-        self._note(type="invoke", **call)
+        self._note(type="invoke", final=is_final or None, **call)
         with unless_raised():
             result = do()
         return _then(result, lambda result: end("ok", **_outcome(f, value, result)), unless_raised)
@@ -252,9 +261,9 @@ class History:
         """Runs the model's workload on the nodes for so long, at ``rate`` operations a second. Then it checks.
 
         ``perform`` does one operation, with what ``connect`` gave for a node. A client that is left with an unknown
-        outcome is closed and replaced. The last operations, and each of the last reads, get ``patience`` seconds.
+        outcome is closed and replaced. The last operations, and each try at a last read, get ``patience`` seconds.
         """
-        workload, end = _WORKLOADS[self._model](), time.monotonic() + seconds
+        workload, end = _WORKLOADS[self._model](self._name), time.monotonic() + seconds
         lock = threading.Lock()
 
         def work(node: str) -> None:
@@ -272,24 +281,27 @@ class History:
         for thread in threads:
             thread.join(max(0, end + patience - time.monotonic()))
         time.sleep(self._lag or 0)
+
+        def read_other(node: str) -> None:
+            reader = _Reader(self, perform, connect, [node], min(patience, _OTHER_NODES_SECONDS), patience=0)
+            with contextlib.closing(reader), contextlib.suppress(TimeoutError):
+                workload.finish(reader)
+
         try:
-            with contextlib.closing(_Client(self, perform, connect)) as last:
-                workload.finish(self, lambda operation: last.insist(operation, nodes, patience))
+            with contextlib.closing(_Reader(self, perform, connect, nodes, patience, patience=patience)) as first:
+                workload.finish(first)
+            others = [node for node in dict.fromkeys(nodes) if first.answered != {node} and workload.has_replicas]
+            threads = [threading.Thread(target=read_other, args=[node], daemon=True) for node in others]
+            for thread in threads:
+                thread.start()
+            for thread in threads:
+                thread.join()
         finally:
             self.check()
 
     def _note(self, **fields: object) -> None:
-        if self._is_stray:
-            why = f"{self._name} is used in a process that was not forked; use multiprocessing's start method `fork`"
-            # A driver may well take the exception for a failure of the operation.
-            claim = {"assert_type": "always", "message": why, "hit": True, "must_hit": True, "condition": False}
-            _report({"antithesis_assert": claim})
-            raise RuntimeError(why)
-        if not self._is_open and fields["type"] != "open":
-            self._note(type="open", **self._settings)
-        line = {"lockstep_history": self._name, "instance": self._instance, **fields}
+        line = {"lockstep_history": self._name, **fields}
         _report({name: value for name, value in line.items() if value is not None})
-        self._is_open = True
 
 
 def _outcome(f: str, value: object, result: Any) -> dict[str, object]:
@@ -313,14 +325,14 @@ class _Client:
     ) -> None:
         self._history, self._perform, self._connect = history, perform, connect
         self._connection: Any = None
-        self._name = f"{os.getpid()}-{next(_numbers)}"
+        self._name = _new_client()
 
     def close(self) -> None:
         with contextlib.suppress(Exception):
             self._connection.close()
-        self._connection, self._name = None, f"{os.getpid()}-{next(_numbers)}"
+        self._connection, self._name = None, _new_client()
 
-    def do(self, operation: Operation, node: str) -> object:
+    def do(self, operation: Operation, node: str, *, is_final: bool = False) -> object:
         def attempt() -> object:
             try:
                 self._connection = self._connect(node) if self._connection is None else self._connection
@@ -334,42 +346,100 @@ class _Client:
 
         f, value, key = operation
         try:
-            return self._history.perform(f, value, attempt, key=key, client=self._name, node=node)
+            return self._history._record(f, value, attempt, key, self._name, node, is_final=is_final)
         except self._history._failed_on:
             raise
         except Exception:
             self.close()
             raise
 
-    def insist(self, operation: Operation, nodes: Sequence[str], seconds: float) -> object:
-        """Tries the nodes by turns until it is done."""
-        end, nodes = time.monotonic() + seconds, list(nodes)
-        while True:
-            try:
-                return self.do(operation, nodes[0])
-            except Exception as error:
-                if time.monotonic() >= end:
-                    raise TimeoutError(f"the last {operation.f}: not within {seconds:g} s") from error
+
+class _Reader:
+    """Does a workload's last reads on any node that answers. Its client has a thread, so that a try can be given up."""
+
+    def __init__(
+        self,
+        history: History,
+        perform: Callable[[Any, Operation], object],
+        connect: Callable[[str], Any],
+        nodes: Sequence[str],
+        try_seconds: float,
+        *,
+        patience: float,
+    ) -> None:
+        self.history, self._perform, self._connect = history, perform, connect
+        self._nodes, self._try_seconds, self._patience = list(nodes), try_seconds, patience
+        self.answered: set[str] = set()
+        self._asked: queue.SimpleQueue[tuple[Operation, queue.SimpleQueue[object]] | None] | None = None
+
+    def close(self) -> None:
+        if self._asked:
+            self._asked.put(None)
+        self._asked = None
+
+    def insist(self, operation: Operation, *, is_needed: bool = True) -> Any:
+        """Tries the nodes by turns. It raises ``TimeoutError`` only once each has had a try."""
+        end = time.monotonic() + (self._patience if is_needed else 0)
+        for tries in itertools.count(1):
+            answer = self._try(operation)
+            if not isinstance(answer, BaseException):
+                self.answered.add(self._nodes[0])
+                return answer
             self.close()
-            nodes.append(nodes.pop(0))
+            self._nodes.append(self._nodes.pop(0))
+            if tries >= len(self._nodes) and time.monotonic() >= end:
+                raise TimeoutError(f"the last {operation.f}: not within {self._patience:g} s") from answer
             time.sleep(1)
+
+    def _try(self, operation: Operation) -> object:
+        """Returns the result, or what was raised."""
+
+        def serve(asked: queue.SimpleQueue[Any], node: str) -> None:
+            with contextlib.closing(_Client(self.history, self._perform, self._connect)) as client:
+                for its, answers in iter(asked.get, None):
+                    try:
+                        answers.put(client.do(its, node, is_final=True))
+                    except BaseException as error:
+                        answers.put(error)
+
+        if not self._asked:
+            self._asked = queue.SimpleQueue()
+            threading.Thread(target=serve, args=[self._asked, self._nodes[0]], daemon=True).start()
+        answers: queue.SimpleQueue[object] = queue.SimpleQueue()
+        self._asked.put((operation, answers))
+        try:
+            return answers.get(timeout=min(self._try_seconds, threading.TIMEOUT_MAX))
+        except queue.Empty:
+            return TimeoutError(f"{self._nodes[0]} did not answer within {self._try_seconds:g} s")
 
 
 # Unlike the module's own generator, it gives each branch of a fork other numbers.
 _luck = random.SystemRandom()
 _numbers = itertools.count()
-_Insist = Callable[[Operation], Any]
+
+
+def _new_client() -> str:
+    return f"{_PROGRAM}.{os.getpid()}-{next(_numbers)}"
 
 
 class _Workload:
     """Draws a model's operations, and does its last reads."""
 
-    def __init__(self) -> None:
-        # Values and keys must differ from those of other members and earlier workloads, and they fit in 53 bits.
-        tag = _luck.randrange(16**6)
-        self.values, self.new_keys = itertools.count(tag * 10**8), (f"{nth}-{tag:06x}" for nth in itertools.count())
+    has_replicas = True
+    """Each node can be asked for all that the store holds."""
+
+    def __init__(self, name: str) -> None:
+        # Values must differ from those of other members and earlier workloads, and they fit in 53 bits.
+        self.tag = _luck.randrange(16**6)
+        self.values = itertools.count(self.tag * 10**8)
+        # A driver that starts again has the same keys, and so reads back what it wrote before.
+        self.key_suffix = f"{zlib.crc32(f'{socket.gethostname()} {name}'.encode()):08x}"
+        self.new_keys = self.all_keys()
         self.keys = [next(self.new_keys) for _ in range(8)]
         self.uses: Counter[str] = Counter()
+
+    def all_keys(self) -> Iterator[str]:
+        return (f"{nth}-{self.key_suffix}" for nth in itertools.count())
 
     def key(self, most_uses: int) -> str:
         """Each key is twice as busy as the next, and gives way to a new one after so many uses."""
@@ -382,73 +452,97 @@ class _Workload:
     def draw(self) -> Operation:
         raise NotImplementedError
 
-    def finish(self, history: History, insist: _Insist) -> None:
-        insist(Operation("read"))
+    def finish(self, reader: _Reader) -> None:
+        reader.insist(Operation("read"))
 
 
-class _Registers(_Workload):
+class _Keyed(_Workload):
+    def read(self, key: str, insist: Callable[[Operation], Any]) -> bool:
+        """Reads a key to its end, and says whether it holds anything."""
+        raise NotImplementedError
+
+    def finish(self, reader: _Reader) -> None:
+        used = list(self.uses)
+        for key in used:
+            self.read(key, reader.insist)
+        # A store may refuse a key that nobody has written. If somebody has, the check says that it went unread.
+        with contextlib.suppress(TimeoutError):
+            others, empty = itertools.filterfalse(set(used).__contains__, self.all_keys()), 0
+            for key in itertools.islice(others, 100_000):
+                empty = 0 if self.read(key, lambda its: reader.insist(its, is_needed=False)) else empty + 1
+                if empty == _EMPTY_KEYS:
+                    break
+
+
+class _Registers(_Keyed):
     def draw(self) -> Operation:
         old, new = _luck.choices(range(5), k=2)
         f, value = _luck.choice([("read", None), ("write", new), ("cas", [old, new])])
         return Operation(f, value, self.key(100))
 
-    def finish(self, history: History, insist: _Insist) -> None:
-        for key in list(self.uses):
-            insist(Operation("read", None, key))
+    def read(self, key: str, insist: Callable[[Operation], Any]) -> bool:
+        return insist(Operation("read", None, key)) is not None
 
 
-class _Lists(_Workload):
+class _Lists(_Keyed):
     def draw(self) -> Operation:
         return Operation("txn", [step for _ in range(_luck.randint(1, 4)) for step in self.steps(self.key(64))])
 
     def steps(self, key: str) -> list[list[object]]:
-        return [["r", key, None]] if _luck.random() < 0.5 else self.write(key)
+        # It fits in 31 bits.
+        return [["r", key, None]] if _luck.random() < 0.5 else self.write(key, 100 * self.tag + self.uses[key])
 
-    def write(self, key: str) -> list[list[object]]:
-        return [["append", key, self.uses[key]]]
+    def write(self, key: str, value: int) -> list[list[object]]:
+        return [["append", key, value]]
 
-    def finish(self, history: History, insist: _Insist) -> None:
-        for key in list(self.uses):
-            insist(Operation("txn", [["r", key, None]]))
+    def read(self, key: str, insist: Callable[[Operation], Any]) -> bool:
+        return any(step[2] for step in insist(Operation("txn", [["r", key, None]])) or [])
 
 
 class _Cells(_Lists):
-    def write(self, key: str) -> list[list[object]]:
+    def write(self, key: str, value: int) -> list[list[object]]:
         # Only a read shows which value a write replaces.
-        return [["r", key, None], ["w", key, self.uses[key]]]
+        return [["r", key, None], ["w", key, value]]
 
 
 class _Set(_Workload):
+    drawn = 0
+
     def draw(self) -> Operation:
-        return Operation("read") if _luck.random() < 0.05 else Operation("add", next(self.values))
+        # Reads get rarer as they get longer, so that the history grows in proportion to its operations.
+        self.drawn += 1
+        is_read = _luck.random() < min(0.05, 25 / self.drawn)
+        return Operation("read") if is_read else Operation("add", next(self.values))
 
 
 class _Queue(_Workload):
+    has_replicas = False
+
     def draw(self) -> Operation:
         # Messages pile up, so that a fault finds some to lose.
         return Operation("dequeue") if _luck.random() < 0.4 else Operation("enqueue", next(self.values))
 
-    def finish(self, history: History, insist: _Insist) -> None:
+    def finish(self, reader: _Reader) -> None:
         def drain() -> list[object]:
-            while insist(Operation("dequeue")) is not None:
+            while reader.insist(Operation("dequeue")) is not None:
                 pass
             return []
 
-        history.perform("drain", None, drain)
+        reader.history.perform("drain", None, drain)
 
 
-class _Logs(_Workload):
+class _Logs(_Keyed):
     def draw(self) -> Operation:
         key = self.key(200)
         if _luck.random() < 0.7:
             return Operation("send", next(self.values), key)
         return Operation("poll", _luck.randrange(self.uses[key]), key)
 
-    def finish(self, history: History, insist: _Insist) -> None:
-        for key in list(self.uses):
-            offset = 0
-            while found := insist(Operation("poll", offset, key)):
-                offset = max(offset, *(its for its, _ in found)) + 1
+    def read(self, key: str, insist: Callable[[Operation], Any]) -> bool:
+        offset = 0
+        while found := insist(Operation("poll", offset, key)):
+            offset = max(offset, *(its for its, _ in found)) + 1
+        return offset > 0
 
 
 class _Bank(_Workload):
@@ -458,7 +552,7 @@ class _Bank(_Workload):
         return _luck.choice([transfer, Operation("read")])
 
 
-_WORKLOADS = {
+_WORKLOADS: dict[str, type[_Workload]] = {
     "register": _Registers,
     "list-append": _Lists,
     "rw-register": _Cells,

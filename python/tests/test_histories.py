@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from lockstep import Farm
-from lockstep_guest import wait_for
+from lockstep_guest import _WORKLOADS, wait_for
 
 EPISODE = """
 guest_faults = true
@@ -127,3 +127,9 @@ def test_only_an_operation_of_unknown_outcome_explains_a_read_and_one_must_compl
     (tmp_path / "driver.py").write_text(driver.replace("STEPS", steps))
     (report,) = lockstep_farm.run(tmp_path / "e.toml", out=tmp_path / "out").values()
     assert report.outcome == outcome and reason in (report.reason or ""), report.reason
+
+
+def test_a_sets_history_grows_in_proportion_to_its_operations() -> None:
+    workload = _WORKLOADS["set"]("items")
+    read = sum(size for size in range(100_000) if workload.draw().f == "read")
+    assert 1_000_000 < read < 5_000_000

@@ -244,3 +244,87 @@ else: open('/began', 'w').close(); os.sync(); run(['append', 'x', 1]); time.slee
     let (_, report) = run(&format!("fault = [{{ at = '2s', restart = 'm' }}]\n{driver}"), &[]);
     assert_eq!((cause(&report), &report["histories"][0]["done"]), ("pass", &3.into()), "{report}");
 }
+
+#[test]
+fn a_driver_that_starts_again_reads_back_what_it_wrote_before() {
+    for model in ["register", "list-append", "log"] {
+        for (restarted, outcome) in [(&["driver0"][..], "pass"), (&["driver0", "driver1", "db"], "fail")] {
+            let faults = restarted.iter().map(|member| format!("[[fault]]\nat = '9s'\nrestart = '{member}'\n"));
+            let (_, report) = run(&(two_drivers(model, false) + &faults.collect::<String>()), &[]);
+            assert!(report["outcome"] == outcome && !cause(&report).contains("late-recovery"), "{model}: {report}");
+        }
+    }
+}
+
+/// A verdict member that runs Python with the driver's library.
+fn python(script: &str) -> String {
+    let script = format!("from lockstep_guest import *; import time\n{script}");
+    verdict_member("m", &["python3", "-c", &script]) + "env = { PYTHONPATH = '/run/lockstep' }\n"
+}
+
+#[test]
+fn the_last_reads_go_to_every_node_and_wait_for_none_for_ever() {
+    let store = "items = []
+def perform(node, operation):
+    if node == 'hung' and time.monotonic() > 5: time.sleep(9999)
+    if operation.f == 'add': return items.append(operation.value)
+    return items[:9] if node == 'behind' else items[:]
+h = History(model='set', level='eventually-consistent')";
+    for (nodes, expected) in [
+        ("['hung', 'db']", "pass"),
+        ("['db', 'hung']", "pass"),
+        ("['db', 'behind']", "has no lost-write"),
+        ("['hung', 'behind', 'db']", "has no lost-write"),
+    ] {
+        let script = format!("{store}\nh.run(perform, {nodes}, seconds=4, patience=20)");
+        let (_, report) = run(&format!("limit = '2m'\n{}", python(&script)), &[]);
+        assert!(cause(&report).contains(expected), "{nodes}: {report}");
+    }
+}
+
+#[test]
+fn a_history_with_no_model_is_joined_and_checked_unasked() {
+    for (seen, expected) in [("1", "pass"), ("None", "the history is linearizable")] {
+        let script = format!("History().write('x', 1, int); History().read('x', lambda: {seen})");
+        assert_eq!(cause(&run(&python(&script), &[]).1), expected);
+    }
+}
+
+#[test]
+fn an_anomaly_before_the_limit_on_recording_fails_the_run() {
+    let script = "h = History(); h.write('x', 1, int); h.read('x', lambda: None)
+line = b'{\"lockstep_history\":\"the history\",\"type\":\"info\",\"process\":\"nemesis\",\"f\":\"%s\"}\\n' % (b'x' * (4 << 20))
+for _ in range(140): open('/run/lockstep/assertions', 'wb').write(line)";
+    assert_eq!(cause(&run(&python(script), &[]).1), "the history is linearizable");
+}
+
+#[test]
+fn a_fault_that_is_kept_or_only_planned_hides_no_loss_and_a_branch_may_end_one() {
+    let lossy = "h = History(model='queue', settles_within=2); h.perform('enqueue', 1, int)\nFAULT\n\
+        time.sleep(3); h.perform('drain', None, list)";
+    let late = "h = History(recovers_within=1); h.write('x', 1, int)
+def refuse(): raise NotDone()
+while time.monotonic() < 4:
+    time.sleep(0.2)
+    try: h.write('x', 2, refuse)
+    except NotDone: pass
+h.check(); sleep_until(6.1); h.write('x', 3, int); h.read('x', lambda: 3)";
+    let thawed =
+        "fault = [{ at = '1s', freeze = 'db' }]\nbranch = [{ name = 'b', fault = [{ at = '6s', thaw = 'db' }] }]";
+    for (head, script, name, expected) in [
+        ("guest_faults = true", lossy.replace("FAULT", "fault(kill='db')"), "episode", "has no lost-message"),
+        ("fault = [{ at = '50s', kill = 'db' }]", lossy.replace("FAULT", ""), "episode", "has no lost-message"),
+        (thawed, late.to_owned(), "episode.b", "pass"),
+    ] {
+        let scratch = Scratch::new();
+        scratch.run(&format!("{head}\n{}{}", python(&script), member("db", &["sleep", "99"])), REPEATABLE);
+        let report = scratch.report(name);
+        assert!(cause(&report).contains(expected), "{head}: {report}");
+    }
+}
+
+#[test]
+fn go_refuses_what_json_would_alter() {
+    let scratch = Scratch::new();
+    scratch.shell(&format!("GOFLAGS=-count=1 go test -C {} .", repository("go").display()));
+}

@@ -1,9 +1,9 @@
 //! How many operations succeeded when, and whether they did so again after the faults.
 
 use crate::{
-    Verdict,
     history::{Id, NEVER, Operation, Operations, Outcome},
     judgement::{Anomalies, Example},
+    proof::Doubt,
 };
 use itertools::Itertools;
 use lockstep_record::history::Period;
@@ -16,12 +16,22 @@ pub enum Faults {
     /// The history is checked without its run, so its recovery is not.
     #[default]
     Unknown,
-    /// Some are yet to come, or to be undone.
-    Ongoing,
+    /// Some are yet to come, or to be undone. It is calm if none has been at work since `last_ns`.
+    Ongoing { last_ns: Option<i64>, is_calm: bool },
     /// The last, if there was any, began or ended at `last_ns`.
     Over { last_ns: Option<i64>, now_ns: i64 },
     /// None is planned, but a driver or a client has asked for one that it may yet undo.
     Held { last_ns: i64, now_ns: i64 },
+}
+
+impl Faults {
+    pub(crate) fn last_ns(self) -> Option<i64> {
+        match self {
+            Self::Unknown => None,
+            Self::Ongoing { last_ns, .. } | Self::Over { last_ns, .. } => last_ns,
+            Self::Held { last_ns, .. } => Some(last_ns),
+        }
+    }
 }
 
 /// A replica that lags looks like one that has lost a write, so the user says for how long it may lag.
@@ -36,18 +46,20 @@ impl Settling {
     pub fn is_over(self, shown: &Operation, read: &Operation) -> bool {
         let calm_ns = match self.faults {
             _ if self.seconds == 0.0 => return true,
-            Faults::Ongoing | Faults::Held { .. } => return false,
-            Faults::Over { last_ns: Some(last_ns), .. } => last_ns.max(shown.end_ns),
-            _ => shown.end_ns,
+            Faults::Ongoing { is_calm: false, .. } => return false,
+            faults => faults.last_ns().map_or(shown.end_ns, |last_ns| last_ns.max(shown.end_ns)),
         };
         read.call_ns.saturating_sub(calm_ns) as f64 >= self.seconds * 1e9
     }
 
-    pub fn doubt(self) -> Verdict {
-        Verdict::Unproven(format!(
-            "what its last read lacks may only be late: read {} s after the last write and fault, or set `settles_within`",
-            self.seconds
-        ))
+    /// Whether a node's last read is one of those with which the history ends, and not one from before their wait.
+    pub fn is_among_last(self, read: &Operation, last: &Operation) -> bool {
+        (last.call_ns.saturating_sub(read.call_ns) as f64) < self.seconds * 1e9
+    }
+
+    pub fn doubt_if(self, may_lag: bool) -> Result<(), Doubt> {
+        let advice = format!("read {} s after the last write and fault, or set `settles_within`", self.seconds);
+        Doubt::unless(!may_lag, &format!("what its last read lacks may only be late: {advice}"))
     }
 }
 
@@ -81,11 +93,16 @@ pub fn periods(operations: &Operations) -> Vec<Period> {
 }
 
 /// A write that begins after the last fault must be done within so many seconds of it.
-pub fn check_recovery(operations: &Operations, faults: Faults, seconds: f64, found: &mut Anomalies) -> Verdict {
+pub fn check_recovery(
+    operations: &Operations,
+    faults: Faults,
+    seconds: f64,
+    found: &mut Anomalies,
+) -> Result<(), Doubt> {
     let (last_ns, now_ns) = match faults {
-        Faults::Unknown | Faults::Over { last_ns: None, .. } => return Verdict::Sound,
-        Faults::Ongoing => {
-            return Verdict::Unproven("its recovery was last checked before its faults were over".into());
+        Faults::Unknown | Faults::Over { last_ns: None, .. } => return Ok(()),
+        Faults::Ongoing { .. } => {
+            return Err(Doubt::Unproven("its recovery was last checked before its faults were over".into()));
         }
         Faults::Over { last_ns: Some(last_ns), now_ns } | Faults::Held { last_ns, now_ns } => (last_ns, now_ns),
     };
@@ -94,10 +111,10 @@ pub fn check_recovery(operations: &Operations, faults: Faults, seconds: f64, fou
     let recovered = writes().filter(|(_, it)| it.outcome == Outcome::Done && it.call_ns >= last_ns);
     let recovered_ns = recovered.map(|(_, it)| it.end_ns).min();
     if recovered_ns.is_some_and(|at_ns| at_ns <= due_ns) {
-        return Verdict::Sound;
+        return Ok(());
     }
     if let Faults::Held { .. } = faults {
-        return Verdict::Unproven("it had not recovered, but a fault that was asked for was still in force".into());
+        return Err(Doubt::Unproven("it had not recovered, but a fault that was asked for was still in force".into()));
     }
     // Only clients that were still refused, or still waiting, when the time was up show that the system was down.
     let is_late = |end, end_ns| if end == NEVER { now_ns > due_ns } else { end_ns > due_ns };
@@ -109,7 +126,7 @@ pub fn check_recovery(operations: &Operations, faults: Faults, seconds: f64, fou
     // One that has waited since before the fault may only lack a time-out.
     let was_tried = writes().any(|(_, it)| (last_ns..=due_ns).contains(&it.call_ns));
     let Some((witness, _)) = witness.filter(|_| was_tried) else {
-        return Verdict::Unproven(format!("its clients did not keep writing for {seconds} s after the last fault"));
+        return Err(Doubt::Unproven(format!("its clients did not keep writing for {seconds} s after the last fault")));
     };
     let first = recovered_ns.map_or("None did later".to_owned(), |at_ns| {
         format!("The first did after {:.3} s", at_ns.abs_diff(last_ns) as f64 / 1e9)
@@ -117,5 +134,5 @@ pub fn check_recovery(operations: &Operations, faults: Faults, seconds: f64, fou
     let sentence =
         format!("No write succeeded within {seconds} s of the last fault, at {:.3}s. {first}.", last_ns as f64 / 1e9);
     found.add("late-recovery", || Example::new([(witness, "a write".to_owned())], sentence));
-    Verdict::Sound
+    Ok(())
 }

@@ -1,23 +1,28 @@
 //! Accounts between which `transfer` moves money. A `read` returns every balance, and they always add up to the same.
 
 use crate::{
-    Verdict,
-    history::{Checker, Id, Line, Operations, Outcome, expected},
+    history::{Checker, Id, Line, NEVER, Operations, Outcome, expected},
     judgement::{Anomalies, Example},
+    proof::{Doubt, Proof},
     value::{Atoms, clipped},
 };
 
+#[derive(Default)]
 pub struct Bank {
     total: Option<i128>,
     /// The read that gave the total, if it was not declared.
     first_read: Option<Id>,
     is_read: Vec<bool>,
+    /// The first read to end, what it returned, and whether another has differed.
+    first_state: Option<(Id, String)>,
+    has_changed: bool,
+    reads_with_balances: Vec<Id>,
     found: Anomalies,
 }
 
 impl Bank {
     pub fn new(total: Option<i64>) -> Self {
-        Self { total: total.map(i128::from), first_read: None, is_read: Vec::new(), found: Anomalies::default() }
+        Self { total: total.map(i128::from), ..Self::default() }
     }
 }
 
@@ -35,14 +40,19 @@ impl Checker for Bank {
         }
         let value = line.value.ok_or("a `read` has no value")?;
         let example = |sentence| Example::new([(id, format!("read {}", clipped(&value.to_string())))], sentence);
-        let mut sum = 0;
+        let (mut sum, mut has_money) = (0, false);
         for (account, balance) in value.entries().ok_or_else(|| expected("a map of balances", value))? {
             let balance = balance.integer().ok_or_else(|| expected("a whole number", balance))?;
             if balance < 0 {
                 let sentence = || format!("T1 read {balance} in the account {}.", clipped(&account.as_name()));
                 self.found.add("negative-balance", || example(sentence()));
             }
-            sum += i128::from(balance);
+            (sum, has_money) = (sum + i128::from(balance), has_money || balance != 0);
+        }
+        self.reads_with_balances.extend(has_money.then_some(id));
+        if !self.has_changed {
+            let state = value.to_string();
+            self.has_changed = self.first_state.get_or_insert_with(|| (id, state.clone())).1 != state;
         }
         if self.total.is_none() {
             self.first_read = Some(id);
@@ -55,17 +65,18 @@ impl Checker for Bank {
         Ok(())
     }
 
-    fn check(self: Box<Self>, operations: &Operations, found: &mut Anomalies) -> Verdict {
-        *found = self.found;
-        let done = || operations.all.iter().filter(|it| it.outcome == Outcome::Done);
-        let transfer = done().find(|it| it.is_write);
-        if !transfer.is_some_and(|transfer| done().any(|it| !it.is_write && it.end > transfer.call)) {
-            return Verdict::Unproven("no read of it completed after a transfer".to_owned());
-        }
+    fn check(&mut self, operations: &Operations, found: &mut Anomalies, proof: &mut Proof) -> Result<(), Doubt> {
+        *found = std::mem::take(&mut self.found);
+        let done = || (0..).zip(&operations.all).filter(|(_, it)| it.outcome == Outcome::Done);
+        let transfers = || done().filter(|(_, it)| it.is_write);
+        transfers().for_each(|(id, _)| proof.write(0, id, 1));
+        let began = transfers().next().map_or(NEVER, |(_, it)| it.call);
+        // Balances that stay as they were before all transfers add up in a store that drops them all.
+        let is_frozen = !self.has_changed && self.first_state.as_ref().is_some_and(|it| operations[it.0].end < began);
+        let later = self.reads_with_balances.iter().filter(|id| !is_frozen && operations[**id].end > began);
+        later.for_each(|id| proof.read(0, *id, 1));
         // One read alone agrees with itself, whatever the transfers before it did.
-        if self.first_read.is_some_and(|first| done().all(|it| it.is_write || it.call == operations[first].call)) {
-            return Verdict::Unproven("it has no `total`, and only one read".to_owned());
-        }
-        Verdict::Sound
+        let is_alone = self.first_read.is_some_and(|first| done().all(|(id, it)| it.is_write || id == first));
+        Doubt::unless(!is_alone, "it has no `total`, and only one read")
     }
 }

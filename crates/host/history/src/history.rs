@@ -6,12 +6,14 @@ use crate::{
     bank::Bank,
     judgement::Anomalies,
     log::Logs,
+    proof::{Doubt, Proof},
     queue::Queue,
     register::Registers,
     set::Set,
     transactions::{Cells, Lists},
     value::{Atom, Atoms, IndexMap, IndexSet, Value, clipped},
 };
+use itertools::Itertools;
 use lockstep_record::history::HistoryReport;
 
 /// This keeps every count of operations, steps and edges within 32 bits.
@@ -36,6 +38,7 @@ pub struct Line<'a> {
     node: Option<Value<'a>>,
     error: Option<Value<'a>>,
     time: Option<i64>,
+    is_final: bool,
     /// The last field that is neither an operation's nor a setting.
     stray: Option<Value<'a>>,
 }
@@ -43,7 +46,7 @@ pub struct Line<'a> {
 impl<'a> Line<'a> {
     pub fn new(whole: Value<'a>) -> Self {
         let [mut history, mut instance, mut key, mut value, mut member, mut process, mut node, mut error] = [None; 8];
-        let (mut kind, mut function, mut time, mut stray) = (None, None, None, None);
+        let (mut kind, mut function, mut time, mut is_final, mut stray) = (None, None, None, false, None);
         for (name, field) in whole.entries().into_iter().flatten().filter(|(_, field)| !field.is_nil()) {
             match name.text().unwrap_or_default() {
                 "type" => kind = field.text(),
@@ -51,6 +54,7 @@ impl<'a> Line<'a> {
                 "value" => value = Some(field),
                 "process" => process = Some(field),
                 "time" => time = field.integer(),
+                "final" => is_final = field.is_true(),
                 "key" => key = Some(field),
                 "node" => node = Some(field),
                 "error" => error = Some(field),
@@ -61,7 +65,22 @@ impl<'a> Line<'a> {
                 _ => stray = Some(name),
             }
         }
-        Self { whole, history, instance, kind, function, key, value, member, process, node, error, time, stray }
+        Self {
+            whole,
+            history,
+            instance,
+            kind,
+            function,
+            key,
+            value,
+            member,
+            process,
+            node,
+            error,
+            time,
+            is_final,
+            stray,
+        }
     }
 
     /// A list that is absent is empty.
@@ -101,7 +120,10 @@ pub struct Operation {
     pub client: u32,
     node: u32,
     pub outcome: Outcome,
+    /// It changed something, or would have if it were done.
     pub is_write: bool,
+    /// It is one of the reads with which a workload ends.
+    pub is_final: bool,
 }
 
 impl Operation {
@@ -120,6 +142,7 @@ pub struct Operations {
     pub clients: IndexMap<[Option<Atom>; 2], Option<Id>>,
     nodes: IndexSet<Option<Atom>>,
     errors: IndexMap<Id, Atom>,
+    last_write_end: u32,
     pub has_times: bool,
     pub settling: Settling,
 }
@@ -150,6 +173,18 @@ impl Operations {
         self.errors.get(&id).map(|error| self.atoms.show(*error))
     }
 
+    /// Of reads that are done, in any order: the last, and each node's last that began once all writes had ended.
+    /// A client stands for a node that has no name. The last comes first.
+    pub fn last_reads(&self, reads: impl Iterator<Item = Id>) -> Vec<Id> {
+        let mut by_node = IndexMap::<_, Id>::default();
+        for id in reads {
+            let node = self.nodes[self[id].node as usize].ok_or(self[id].client);
+            by_node.entry(node).and_modify(|last| *last = id.max(*last)).or_insert(id);
+        }
+        let lasts = by_node.into_values().sorted().rev().enumerate();
+        lasts.filter(|(nth, id)| *nth == 0 || self[*id].call > self.last_write_end).map(|(_, id)| id).collect()
+    }
+
     /// The commonest first.
     fn commonest_errors(&self) -> Vec<(String, u64)> {
         let mut counts = IndexMap::<Atom, u64>::default();
@@ -166,8 +201,18 @@ pub trait Checker {
 
     fn end(&mut self, id: Id, outcome: Outcome, line: &Line, atoms: &mut Atoms) -> Result<(), String>;
 
-    /// Adds what it finds. It says [`Verdict::Sound`] if it could look at all, whatever it has found.
-    fn check(self: Box<Self>, operations: &Operations, found: &mut Anomalies) -> Verdict;
+    /// Whether an operation that was called as a write has ended with no change.
+    fn is_refused(&self, _: Id) -> bool {
+        false
+    }
+
+    /// Adds the anomalies that it finds, and tells `proof` what was written and read.
+    fn check(&mut self, operations: &Operations, found: &mut Anomalies, proof: &mut Proof) -> Result<(), Doubt>;
+
+    /// Of a key that `proof` was told of.
+    fn key_name(&self, _: usize, _: &Operations) -> Option<String> {
+        None
+    }
 }
 
 pub struct History {
@@ -204,7 +249,7 @@ impl History {
             Some(checker) => checker,
             None => self.checker.insert(checker_of(self.settings())?),
         };
-        let Operations { all, atoms, clients, nodes, errors, has_times, .. } = &mut self.operations;
+        let Operations { all, atoms, clients, nodes, errors, last_write_end, has_times, .. } = &mut self.operations;
         let client = clients.entry([line.member, line.process].map(|part| part.map(|part| atoms.of(part))));
         let (place, awaited) = (client.index() as u32, client.or_default());
         let (position, at_ns) = (self.positions, line.time.unwrap_or(self.positions.into()));
@@ -218,8 +263,8 @@ impl History {
             // A client that was started again never learns how its last operation ended.
             *awaited = Some(all.len() as Id);
             let (is_write, outcome) = (checker.call(line, atoms)?, Outcome::Unknown);
-            let (call_ns, end_ns) = (at_ns, at_ns);
-            all.push(Operation { call: position, end: NEVER, call_ns, end_ns, client: place, node, outcome, is_write });
+            let (call, call_ns, end_ns, is_final) = (position, at_ns, at_ns, line.is_final);
+            all.push(Operation { call, end: NEVER, call_ns, end_ns, client: place, node, outcome, is_write, is_final });
             return Ok(());
         };
         let id = awaited.take().ok_or("an operation ends that its process has not invoked")?;
@@ -227,7 +272,12 @@ impl History {
         (operation.end, operation.end_ns, operation.outcome) = (position, at_ns, outcome);
         operation.node = if line.node.is_some() { node } else { operation.node };
         errors.extend(line.error.map(|error| (id, atoms.of(error))));
-        checker.end(id, outcome, line, atoms)
+        checker.end(id, outcome, line, atoms)?;
+        operation.is_write &= !checker.is_refused(id);
+        if operation.is_write && outcome == Outcome::Done {
+            *last_write_end = position;
+        }
+        Ok(())
     }
 
     fn open(&mut self, line: &Line) -> Result<(), String> {
@@ -254,13 +304,17 @@ impl History {
         };
         let count = |outcome| operations.all.iter().filter(|it| it.outcome == outcome).count() as u64;
         let [done, failed, unknown] = [Outcome::Done, Outcome::Failed, Outcome::Unknown].map(count);
-        let mut verdict = match self.checker {
-            Some(checker) if done > 0 => checker.check(operations, &mut found),
+        let verdict = match self.checker {
+            Some(mut checker) if done > 0 => {
+                let mut proof = Proof::new(operations);
+                let order = checker.check(operations, &mut found, &mut proof);
+                let recovery = settings
+                    .recovers_within
+                    .map_or(Ok(()), |seconds| availability::check_recovery(operations, faults, seconds, &mut found));
+                proof.verdict(model, order.and(recovery), |key| checker.key_name(key, operations))
+            }
             _ => Verdict::idle(),
         };
-        if let Some(seconds) = settings.recovers_within.filter(|_| done > 0) {
-            verdict = verdict.or(availability::check_recovery(operations, faults, seconds, &mut found));
-        }
         let report = HistoryReport {
             name: name.to_owned(),
             model: model.to_string(),

@@ -22,10 +22,6 @@ impl Verdict {
     pub(crate) fn idle() -> Self {
         Self::Unproven("none of its operations completed".to_owned())
     }
-
-    pub(crate) fn or(self, other: Self) -> Self {
-        if self == Self::Sound { other } else { self }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -118,6 +114,13 @@ impl Anomalies {
     /// Counts a case, and keeps the first.
     pub fn add(&mut self, name: &str, example: impl FnOnce() -> Example) {
         self.add_sized(name, usize::MAX, example);
+    }
+
+    /// Adds those of a later look, which follow from less direct evidence, and so come after all that it has.
+    pub fn append(&mut self, later: Self) {
+        for (name, (_, count, example)) in later.0 {
+            self.0.entry(name).or_insert((usize::MAX, count, example));
+        }
     }
 
     /// Counts a case of this many operations, and keeps the first of the smallest.

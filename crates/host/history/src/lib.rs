@@ -9,6 +9,7 @@ mod history;
 mod judgement;
 pub mod kept;
 mod log;
+mod proof;
 mod queue;
 mod reader;
 pub mod register;

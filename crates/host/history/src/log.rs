@@ -1,9 +1,10 @@
 //! Logs, one for each key. A `send` ends with `[OFFSET, MESSAGE]`, and a `poll` from an offset with a list of such pairs.
 
 use crate::{
-    Level, Verdict,
+    Level,
     history::{Checker, Id, Line, Operations, Outcome, expected},
     judgement::{Anomalies, Example},
+    proof::{Doubt, Proof},
     value::{Atom, Atoms, IndexMap, Value},
 };
 use itertools::Itertools;
@@ -68,14 +69,21 @@ impl Checker for Logs {
         Ok(())
     }
 
-    fn check(self: Box<Self>, operations: &Operations, found: &mut Anomalies) -> Verdict {
+    fn check(&mut self, operations: &Operations, found: &mut Anomalies, proof: &mut Proof) -> Result<(), Doubt> {
         let is_sent = operations.all.iter().any(|it| it.is_write && it.outcome == Outcome::Done);
-        let verdict = if is_sent { Verdict::Sound } else { Verdict::Unproven("no `send` of it completed".to_owned()) };
-        let check = |(key, log): (&Option<Atom>, &Log)| {
-            let key = key.map_or(String::new(), |key| format!(" on key {}", operations.atoms.show(key)));
-            Check { logs: &self, log, key, operations, found }.run()
-        };
-        self.logs.iter().map(check).fold(verdict, Verdict::or)
+        let mut order = Doubt::unless(is_sent, "no `send` of it completed");
+        for (place, log) in self.logs.values().enumerate() {
+            log.sends.values().flatten().for_each(|send| proof.write(place, *send, 1));
+            let polls = log.answers.iter().filter(|(id, _)| !operations[*id].is_write);
+            polls.for_each(|(id, pairs)| proof.binding_read(place, *id, pairs.is_empty()));
+            let key = self.key_name(place, operations).map_or(String::new(), |key| format!(" on key {key}"));
+            order = order.and(Check { logs: self, log, key, operations, found }.run());
+        }
+        order
+    }
+
+    fn key_name(&self, key: usize, operations: &Operations) -> Option<String> {
+        self.logs.get_index(key)?.0.map(|key| operations.atoms.show(key))
     }
 }
 
@@ -106,25 +114,33 @@ impl Check<'_> {
         self.found.add(name, || example);
     }
 
-    fn run(mut self) -> Verdict {
+    fn run(mut self) -> Result<(), Doubt> {
         let (Self { logs, log, operations, .. }, mut offsets) = (&self, IndexMap::<Atom, (i64, Id)>::default());
         let (logs, log, operations) = (*logs, *log, *operations);
         let may_be_done = |id: &&Id| operations[**id].outcome != Outcome::Failed;
         if let Some((message, _)) = log.sends.iter().find(|(_, sends)| sends.iter().filter(may_be_done).count() > 1) {
-            return Verdict::Unchecked(format!("the message {} is sent twice", operations.atoms.show(*message)));
+            return Err(Doubt::Unchecked(format!("the message {} is sent twice", operations.atoms.show(*message))));
         }
         // By offset: its message, who first showed it, and whether a poll has.
         let mut known = BTreeMap::<i64, (Atom, Id, bool)>::new();
-        // Each time that the highest offset known has risen: who showed it, and the offset.
-        let mut highest = Vec::<(Id, i64)>::new();
+        // Each time that the highest offset known has risen: who showed it, the offset and its message.
+        let mut highest = Vec::<(Id, i64, Atom)>::new();
+        let mut stale = Vec::new();
         for &(id, ref pairs) in &log.answers {
             let (call, mut least) = (logs.calls[id as usize].1, i64::MIN);
+            // What an operation must come after, if it keeps the order of time.
+            let before = |highest: &[(Id, i64, Atom)], id: Id| {
+                let shown = &highest[..highest.partition_point(|it| operations[it.0].end < operations[id].call)];
+                shown.last().copied().filter(|_| logs.level == Level::Linearizable)
+            };
+            if let (Call::Poll { from }, []) = (call, &pairs[..]) {
+                stale.extend(before(&highest, id).filter(|it| from <= it.1).map(|shown| (id, shown)));
+            }
             for &pair @ (offset, message) in pairs {
                 let (first, shower, is_polled) = known.entry(offset).or_insert((message, id, false));
                 *is_polled |= matches!(call, Call::Poll { .. });
                 let (earlier_offset, earlier) = *offsets.entry(message).or_insert((offset, id));
                 let sends = log.sends.get(&message).map_or(&[][..], |sends| sends);
-                let before = highest[..highest.partition_point(|it| operations[it.0].end < operations[id].call)].last();
                 match (sends.iter().find(may_be_done), call) {
                     (None, _) if !sends.is_empty() => {
                         self.add("aborted-read", &[id, sends[0]], pair, ["has", ", though T2 failed"])
@@ -141,53 +157,57 @@ impl Check<'_> {
                     (_, Call::Poll { from }) if offset < from.max(least) => {
                         self.add("reordering", &[id], pair, ["has", " out of order"])
                     }
-                    (_, Call::Send(_))
-                        if let Some(&(other, _)) =
-                            before.filter(|it| offset < it.1 && logs.level == Level::Linearizable) =>
+                    (Some(&send), _)
+                        if earlier == id
+                            && let Some((other, ..)) = before(&highest, send).filter(|it| offset < it.1) =>
                     {
-                        self.add("reordering", &[id, other], pair, ["put", ", though T2 had shown a higher one"]);
+                        self.add("reordering", &[send, other], pair, ["put", ", though T2 had shown a higher one"]);
                     }
                     _ => {}
                 }
                 least = offset.saturating_add(1);
-                highest.extend(highest.last().is_none_or(|it| it.1 < offset).then_some((id, offset)));
+                highest.extend(highest.last().is_none_or(|it| it.1 < offset).then_some((id, offset, message)));
             }
         }
-        self.find_losses(known)
+        let order = self.find_losses(&mut known);
+        // What is lost does not count as stale too.
+        for (id, (shower, offset, message)) in stale.into_iter().filter(|(_, shown)| known.contains_key(&shown.1)) {
+            self.add("stale-read", &[id, shower], (offset, message), ["lacks", ", which was there since T2 ended"]);
+        }
+        order
     }
 
-    /// A poll must not skip a message that was there when it began. If the last one is empty, it has skipped all from its offset on.
-    fn find_losses(&mut self, mut known: BTreeMap<i64, (Atom, Id, bool)>) -> Verdict {
+    /// A poll must not skip a message, whenever that is shown. If a node's last poll is empty, it has skipped all from its
+    /// offset on that were there when it began. This takes the lost messages out of `known`.
+    fn find_losses(&mut self, known: &mut BTreeMap<i64, (Atom, Id, bool)>) -> Result<(), Doubt> {
         let (logs, operations) = (self.logs, self.operations);
         let polls = self.log.answers.iter().filter_map(|(id, pairs)| match logs.calls[*id as usize].1 {
             Call::Poll { from } => Some((*id, from, pairs)),
             Call::Send(_) => None,
         });
-        let last = polls.clone().map(|(id, ..)| id).max();
+        let (lasts, settling) = (operations.last_reads(polls.clone().map(|(id, ..)| id)), operations.settling);
         let mut may_lag = false;
         for (id, from, pairs) in polls {
             let offsets = pairs.iter().map(|(offset, _)| *offset).sorted().collect_vec();
-            let Some(end) = offsets.last().copied().or((Some(id) == last).then_some(i64::MAX)) else { continue };
-            let is_skipped = |offset: &i64, (_, shower, _): &mut (Atom, Id, bool)| {
-                operations[*shower].end < operations[id].call && offsets.binary_search(offset).is_err()
+            let is_last = || lasts.binary_search_by(|it| id.cmp(it)).is_ok();
+            let Some(end) = offsets.last().copied().or(is_last().then_some(i64::MAX)) else { continue };
+            let is_skipped = |offset: &i64, &mut (_, shower, _): &mut (Atom, Id, bool)| {
+                let (shower, poll) = (&operations[shower], &operations[id]);
+                if !offsets.is_empty() || shower.end > poll.call {
+                    return !offsets.is_empty() && offsets.binary_search(offset).is_err();
+                }
+                let is_lost = settling.is_over(shower, poll);
+                may_lag |= !is_lost && settling.is_among_last(poll, &operations[lasts[0]]);
+                is_lost
             };
             for (offset, (message, shower, _)) in known.extract_if(from..=end.max(from), is_skipped) {
-                if offsets.is_empty() && !operations.settling.is_over(&operations[shower], &operations[id]) {
-                    may_lag = true;
-                    continue;
-                }
-                self.add(
-                    "lost-message",
-                    &[id, shower],
-                    (offset, message),
-                    ["lacks", ", which was there since T2 ended"],
-                );
+                let was_there = operations[shower].end < operations[id].call;
+                let words =
+                    if was_there { ["lacks", ", which was there since T2 ended"] } else { ["skips", ", as T2 shows"] };
+                self.add("lost-message", &[id, shower], (offset, message), words);
             }
         }
-        match known.values().all(|(.., is_polled)| *is_polled) {
-            true if may_lag => operations.settling.doubt(),
-            true => Verdict::Sound,
-            false => Verdict::Unproven("no `poll` of it reached its last `send`".to_owned()),
-        }
+        settling.doubt_if(may_lag)?;
+        Doubt::unless(known.values().all(|(.., is_polled)| *is_polled), "no `poll` of it reached its last `send`")
     }
 }

@@ -165,7 +165,9 @@ impl<'a> Parser<'a> {
         self.at += 1;
         match self.bytes.get(self.at).ok_or(Stop::Unfinished)? {
             b'{' => self.items(b'}', Token::Set, depth),
-            b'_' | b'#' => Err(Stop::Wrong("`#_` and `##` are not supported")),
+            // Such as `##NaN`, which counts as a symbol.
+            b'#' => self.symbol().map(|token| self.tape.tokens.push(token)),
+            b'_' => Err(Stop::Wrong("`#_` is not supported")),
             _ if depth > MAX_DEPTH => Err(Stop::Wrong("a value is nested too deeply")),
             _ => self.word().and_then(|_| self.value(depth + 1)),
         }

@@ -25,6 +25,10 @@ impl<'a> Value<'a> {
         matches!(self.token(), Token::Nil)
     }
 
+    pub fn is_true(self) -> bool {
+        matches!(self.token(), Token::Bool(true))
+    }
+
     pub fn integer(self) -> Option<i64> {
         if let Token::Integer(number) = self.token() { Some(number) } else { None }
     }

@@ -11,8 +11,10 @@ use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The most text that one member may record, and how many histories.
-const MAX_BYTES: usize = 512 << 20;
+/// Once a member has recorded so much text, it is checked, so that the limit hides no anomaly.
+const CHECKED_BYTES: usize = 512 << 20;
+/// The most text that one member may record, which leaves a joined check its time, and how many histories.
+const MAX_BYTES: usize = CHECKED_BYTES + (32 << 20);
 const MAX_HISTORIES: usize = 10_000;
 /// How many of a member's histories its record tells of.
 const MAX_REPORTS: usize = 16;
@@ -160,6 +162,10 @@ impl World {
                     log.text.extend([text, "\n"]);
                     log.must_recover |= recovers_within.is_some();
                     log.unsettle(at_ns);
+                    let [used, _] = self.histories.used[&self.members[slot].record.index];
+                    if (used - text.len()..used).contains(&CHECKED_BYTES) {
+                        self.check_histories_of(slot, at_ns);
+                    }
                 }
             }
         }
@@ -217,7 +223,7 @@ impl World {
         std::mem::take(&mut self.histories.requests)
     }
 
-    /// A member's command has succeeded, so what it has recorded is checked even if it has not asked.
+    /// Checks what a member has recorded even if it has not asked, as when its command has succeeded.
     pub fn check_histories_of(&mut self, slot: usize, at_ns: u64) {
         let member = self.members[slot].record.index;
         let is_open = |history: &History| {
@@ -262,7 +268,8 @@ impl World {
         let Some(log) = history.and_then(|it| it.logs.get_mut(&member)?.get_mut(instance)) else {
             return self.give_up(slot, at_ns, name, "a member asks for a check without having opened it");
         };
-        log.is_settled = true;
+        // Faults that were still to come may never do so, and its recovery is then judged at its member's exit.
+        log.is_settled = !(log.must_recover && matches!(faults, Faults::Ongoing { .. }));
         if is_joined {
             return self.tell_of_history(slot, at_ns, name, HistoryNews::WantsCheck);
         }
@@ -275,8 +282,12 @@ impl World {
 
     fn state_of_faults(&self, now_ns: u64) -> Faults {
         let (last_ns, now_ns) = (self.histories.last_fault_ns.map(|ns| ns as i64), now_ns as i64);
+        let is_calm = self.faults_in_force().next().is_none();
+        // A base run is not told of its branches' faults, which may end its own.
+        let is_trunk = !self.plan.episode.branches.is_empty() && !self.is_branch;
         match last_ns {
-            _ if !self.faults.is_empty() || self.are_faults_acting() => Faults::Ongoing,
+            _ if self.are_faults_acting() => Faults::Ongoing { last_ns, is_calm: false },
+            _ if !self.faults.is_empty() || is_trunk && !is_calm => Faults::Ongoing { last_ns, is_calm },
             Some(last_ns) if self.faults_in_force().any(|(_, (_, by))| by.asks()) => Faults::Held { last_ns, now_ns },
             _ => Faults::Over { last_ns, now_ns },
         }

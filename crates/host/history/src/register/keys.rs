@@ -1,14 +1,14 @@
 //! Sorts a history's operations on registers by their keys, each of which is checked alone.
 
 use super::{
-    History,
+    Finding, History,
     operation::{Action, Operation, Value},
 };
 use crate::{
-    Verdict,
     history::{Checker, Id, Line, Operations, Outcome, expected},
     judgement::{Anomalies, Example},
-    value::{Atoms, IndexMap},
+    proof::{Doubt, Proof},
+    value::{Atoms, IndexMap, clipped},
 };
 use itertools::Itertools;
 use lockstep_record::history::NONLINEARIZABLE;
@@ -57,7 +57,7 @@ impl Checker for Registers {
         let (key, own) = (entry.index(), entry.or_default());
         own.push((self.places.len() as Id, action(line)?));
         self.places.push(Some((key, own.len() - 1)));
-        Ok(line.function != Some("read"))
+        Ok(matches!(line.function, Some("write" | "cas")))
     }
 
     fn end(&mut self, id: Id, outcome: Outcome, line: &Line, _: &mut Atoms) -> Result<(), String> {
@@ -87,9 +87,18 @@ impl Checker for Registers {
         if self.reads > MAX_READS { Err(format!("`read-all` has read over {MAX_READS} keys")) } else { Ok(()) }
     }
 
-    fn check(self: Box<Self>, operations: &Operations, found: &mut Anomalies) -> Verdict {
-        let mut verdict = Verdict::Sound;
-        for (key, own) in self.keys {
+    fn is_refused(&self, id: Id) -> bool {
+        let action = self.places[id as usize].map(|(key, place)| &self.keys[key][place].1);
+        matches!(action, Some(Action::RefusedCompareAndSet(..)))
+    }
+
+    fn check(&mut self, operations: &Operations, found: &mut Anomalies, proof: &mut Proof) -> Result<(), Doubt> {
+        let mut order = Ok(());
+        for (place, (key, own)) in self.keys.iter_mut().enumerate() {
+            own.iter().filter(|(id, _)| operations[*id].is_write).for_each(|(id, _)| proof.write(place, *id, 1));
+            for (id, seen) in own.iter().filter_map(|(id, action)| Some((*id, action.seen()?))) {
+                proof.binding_read(place, id, *seen == Value::null());
+            }
             // Positions stand for times, so that each names its operation.
             let operation = |(id, action): (Id, Action)| {
                 let it = &operations[id];
@@ -97,13 +106,12 @@ impl Checker for Registers {
                 let counts = return_ns.is_some() || it.outcome == Outcome::Unknown && it.is_write;
                 counts.then_some(Operation { action, call_ns: it.call.into(), return_ns })
             };
-            let judged =
-                History { name: String::new(), key, operations: own.into_iter().filter_map(operation).collect() }
-                    .judge();
-            if let Verdict::Unchecked(_) = judged.verdict {
-                verdict = verdict.or(judged.verdict);
-            }
-            for broken in judged.anomalies {
+            let own = std::mem::take(own).into_iter().filter_map(operation).collect();
+            let history = History { name: String::new(), key: key.clone(), operations: own };
+            let finding = history.check();
+            order = order.and(history.doubt(&finding));
+            if let Finding::NotLinearizable(impossible) = finding {
+                let broken = history.excerpt(impossible);
                 let id_at = |position| operations.all.partition_point(|it| i64::from(it.call) < position) as Id;
                 found.add(NONLINEARIZABLE, || Example {
                     key: broken.key,
@@ -114,6 +122,10 @@ impl Checker for Registers {
                 });
             }
         }
-        verdict
+        order
+    }
+
+    fn key_name(&self, key: usize, _: &Operations) -> Option<String> {
+        self.keys.get_index(key).map(|(name, _)| clipped(name)).filter(|name| !name.is_empty())
     }
 }

@@ -10,7 +10,11 @@ mod tests;
 pub(crate) use keys::Registers;
 pub(crate) use operation::spell_number;
 
-use crate::{Judgement, Level, Model, Verdict, value::clipped};
+use crate::{
+    Judgement, Level, Model, Verdict,
+    proof::{self, Doubt},
+    value::clipped,
+};
 use lockstep_record::history::{BrokenHistory, HistoryReport, NONLINEARIZABLE, Role, ShownOperation};
 use operation::{Action, Operation, Value};
 use order::{is_linearizable, sound_until_ns};
@@ -40,11 +44,11 @@ impl History {
     }
 
     pub fn judge(&self) -> Judgement {
-        let (anomaly, verdict) = match self.check() {
-            Finding::Linearizable if !self.has_completed_operation() => (None, Verdict::idle()),
-            Finding::Linearizable => (None, Verdict::Sound),
-            Finding::NotLinearizable(impossible) => (Some(self.excerpt(impossible)), Verdict::Sound),
-            Finding::Unchecked(why) => (None, Verdict::Unchecked(format!("on {:?}, {why}", clipped(&self.key)))),
+        let finding = self.check();
+        let anomaly = if let Finding::NotLinearizable(it) = finding { Some(self.excerpt(it)) } else { None };
+        let verdict = match self.doubt(&finding) {
+            Ok(()) if !self.has_completed_operation() => Verdict::idle(),
+            order => proof::verdict(Model::Register, order, self.saw_write(), None),
         };
         let done = self.operations.iter().filter(|operation| operation.return_ns.is_some()).count() as u64;
         let report = HistoryReport {
@@ -57,6 +61,18 @@ impl History {
             ..HistoryReport::default()
         };
         Judgement { report, anomalies: Vec::from_iter(anomaly), verdict }
+    }
+
+    fn saw_write(&self) -> bool {
+        let done = || self.operations.iter().filter(|it| it.return_ns.is_some());
+        let written_ns = done().filter(|it| written(it).is_some()).filter_map(|it| it.return_ns).min();
+        let is_after = |it: &Operation| written_ns.is_some_and(|written_ns| written_ns < it.call_ns);
+        done().any(|it| it.action.seen().is_some_and(|seen| *seen != Value::null() || is_after(it)))
+    }
+
+    fn doubt(&self, finding: &Finding) -> Result<(), Doubt> {
+        let Finding::Unchecked(why) = finding else { return Ok(()) };
+        Err(Doubt::Unchecked(format!("on {:?}, {why}", clipped(&self.key))))
     }
 
     fn check(&self) -> Finding<'_> {

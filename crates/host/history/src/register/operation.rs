@@ -26,6 +26,16 @@ pub enum Action {
     RefusedCompareAndSet(Value, Value),
 }
 
+impl Action {
+    /// What the key held, if the operation is done. A refusal shows no value, since a key that is lost refuses too.
+    pub fn seen(&self) -> Option<&Value> {
+        match self {
+            Self::Read(value) | Self::CompareAndSet(value, _) => Some(value),
+            Self::Write(_) | Self::RefusedCompareAndSet(..) => None,
+        }
+    }
+}
+
 /// Any JSON, in one spelling for each meaning. Numbers keep all their digits, and `1.0` is `1`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Value(String);

@@ -7,15 +7,18 @@ use super::{
     Rules,
     cycles::{self, Cycle},
     graph::{Dependencies, Edge},
+    orders::{self, Run},
     steps_of_line, words,
 };
 use crate::{
-    Level, Verdict,
+    Level,
     history::{Checker, Id, Line, Operations, Outcome},
     judgement::{Anomalies, Example},
+    proof::{Doubt, Proof},
     value::{Atom, Atoms, IndexMap, IndexSet},
 };
 use itertools::Itertools;
+use petgraph::graph::NodeIndex;
 
 /// How many of a key's latest versions a later transaction is put after.
 const MAX_LATEST: usize = 32;
@@ -40,6 +43,7 @@ struct Uses {
 pub struct Cells {
     rules: Rules,
     transactions: Vec<Vec<Step>>,
+    keys: IndexSet<Atom>,
 }
 
 impl Checker for Cells {
@@ -63,13 +67,13 @@ impl Checker for Cells {
         Ok(())
     }
 
-    fn check(self: Box<Self>, operations: &Operations, found: &mut Anomalies) -> Verdict {
+    fn check(&mut self, operations: &Operations, found: &mut Anomalies, proof: &mut Proof) -> Result<(), Doubt> {
+        self.keys.extend(self.transactions.iter().flatten().map(|step| step.key));
         let is_committed = operations.all.iter().map(|it| it.outcome == Outcome::Done).collect();
-        let (writers, versions, seen) = Default::default();
-        let mut inference = Inference { cells: &self, operations, is_committed, writers, versions, seen };
-        if let Err(why) = inference.find_writers() {
-            return Verdict::Unchecked(why);
-        }
+        let (writers, versions, seen, knotted) = Default::default();
+        let mut inference = Inference { cells: self, operations, is_committed, writers, versions, seen, knotted };
+        inference.find_writers().map_err(Doubt::Unchecked)?;
+        inference.prove(proof);
         for (id, steps) in (0..).zip(&self.transactions).filter(|(id, _)| operations[*id].outcome == Outcome::Done) {
             let steps = steps.iter().sorted_by_key(|step| step.key).collect_vec();
             steps.chunk_by(|one, other| one.key == other.key).for_each(|steps| inference.take(id, steps, found));
@@ -79,30 +83,22 @@ impl Checker for Cells {
         {
             inference.versions.entry((key, None)).or_default().later.push(id);
         }
+        inference.order_by_time(false);
+        inference.add_cycles(Cycle::name, found);
+        // What follows leaves out the knots that have been found, in case their anomalies are muted.
+        let mut later = Anomalies::default();
         // Ordering reads by time too would make any stale read look like a cycle of writes, so that comes last.
-        let mut has_cycle = false;
-        for orders_reads in [false, true] {
-            inference.order_by_time(orders_reads);
-            let cycles = cycles::find(&inference.graph().0, self.rules);
-            for cycle in &cycles {
-                let name = if orders_reads { "incompatible-order".to_owned() } else { cycle.name() };
-                found.add_sized(&name, cycle.0.len(), || inference.explain(cycle));
-            }
-            has_cycle = !cycles.is_empty();
-            if has_cycle || self.rules.orders.is_empty() {
-                break;
-            }
+        if !self.rules.orders.is_empty() {
+            inference.order_by_time(true);
+            inference.add_cycles(|_| "incompatible-order".to_owned(), &mut later);
         }
-        if !inference.versions.iter().any(|((_, writer), uses)| writer.is_some() && !uses.readers.is_empty()) {
-            return Verdict::Unproven("no completed read of it saw another transaction's write".to_owned());
-        } else if has_cycle {
-            return Verdict::Sound;
-        }
-        inference.guess_order();
-        match cycles::find(&inference.graph().0, self.rules).is_empty() {
-            true => Verdict::Sound,
-            false => super::unknown_order("read each key before writing it, or use list-append"),
-        }
+        let order = inference.order_runs(&mut later);
+        found.append(later);
+        order
+    }
+
+    fn key_name(&self, key: usize, operations: &Operations) -> Option<String> {
+        self.keys.get_index(key).map(|key| operations.atoms.show(*key))
     }
 }
 
@@ -118,7 +114,7 @@ fn parse(line: &Line, atoms: &mut Atoms) -> Result<Vec<Step>, String> {
 
 impl Cells {
     pub fn new(level: Level) -> Self {
-        Self { rules: Rules::of(level), transactions: Vec::new() }
+        Self { rules: Rules::of(level), transactions: Vec::new(), keys: IndexSet::default() }
     }
 }
 
@@ -131,6 +127,8 @@ struct Inference<'a> {
     versions: IndexMap<Version, Uses>,
     /// The last version of each key that each completed transaction read or wrote, in the order of their calls.
     seen: Vec<(Id, Version)>,
+    /// Those that an anomaly has been found among, from which nothing more is inferred.
+    knotted: IndexSet<Id>,
 }
 
 impl Inference<'_> {
@@ -151,6 +149,27 @@ impl Inference<'_> {
             }
         }
         Ok(())
+    }
+
+    fn prove(&self, proof: &mut Proof) {
+        for (id, steps) in (0..).zip(&self.cells.transactions) {
+            for step in steps {
+                let key = self.cells.keys.get_index_of(&step.key).expect("all were listed");
+                let writer = || step.value.and_then(|value| self.writers.get(&(step.key, value)));
+                match step.is_write {
+                    true => proof.write(key, id, 1),
+                    false => proof.read(key, id, writer().is_some_and(|(writer, _)| *writer != id).into()),
+                }
+            }
+        }
+    }
+
+    fn add_cycles(&mut self, name: fn(&Cycle) -> String, found: &mut Anomalies) {
+        let graph = self.graph().0;
+        let cycles = cycles::find(&graph, self.cells.rules);
+        cycles.iter().for_each(|cycle| found.add_sized(&name(cycle), cycle.0.len(), || self.explain(cycle)));
+        self.knotted.extend(cycles::knotted_with(&cycles, &graph, self.cells.rules));
+        self.seen.retain(|(id, _)| !self.knotted.contains(id));
     }
 
     /// Takes a completed transaction's steps on one key.
@@ -233,29 +252,50 @@ impl Inference<'_> {
         }
     }
 
-    /// Puts each key's versions in one likely order. A write that has read the key stays next to the version that it read.
-    fn guess_order(&mut self) {
-        let places = self.graph().likely_order(self.cells.rules, self.operations);
+    /// Seeks an order of each key's versions. A write that has read the key stays next to the version that it read.
+    fn order_runs(&mut self, found: &mut Anomalies) -> Result<(), Doubt> {
+        // Without missed writes, any order that keeps the certain edges will do.
+        if !self.cells.rules.reads_repeat() {
+            return Ok(());
+        }
         let committed = self.writers.iter().filter(|(_, (id, is_last))| *is_last && self.is_committed[*id as usize]);
-        let versions = committed.map(|(&(key, _), &(id, _))| (key, id)).sorted_by_key(|(_, id)| places[*id as usize]);
-        let versions = IndexSet::from_iter(versions);
-        let updater = |(key, writer): Version| {
-            let readers = self.versions.get(&(key, writer)).filter(|_| self.cells.rules.reads_repeat())?.readers.iter();
-            readers.copied().find(|reader| versions.contains(&(key, *reader)))
+        let written = IndexSet::from_iter(committed.map(|(&(key, _), &(id, _))| (key, id)));
+        let readers = |version: Version| self.versions.get(&version).map_or(&[][..], |uses| &uses.readers);
+        let updater =
+            |version: Version| readers(version).iter().copied().find(|id| written.contains(&(version.0, *id)));
+        let updates = self.versions.keys().filter_map(|version| Some((version.0, updater(*version)?)));
+        let updates = IndexSet::from_iter(updates);
+        let mut placed = IndexSet::default();
+        let mut run_from = |key: Atom, first: Id| {
+            let all = std::iter::successors(Some(first), |id| updater((key, Some(*id))));
+            let last = all.take_while(|id| placed.insert((key, *id))).last().unwrap_or(first);
+            Run { first, last, readers: readers((key, Some(last))).to_vec() }
         };
-        let (mut orders, mut placed) = (IndexMap::<Atom, Vec<Id>>::default(), IndexSet::default());
-        for &(key, id) in &versions {
-            let order = orders.entry(key).or_default();
-            for first in order.is_empty().then(|| updater((key, None))).into_iter().chain([Some(id)]) {
-                let chain = std::iter::successors(first, |id| updater((key, Some(*id))));
-                order.extend(chain.take_while(|id| placed.insert((key, *id))));
-            }
+        let mut keys = IndexMap::<Atom, Vec<Run>>::default();
+        for &(key, id) in written.iter().filter(|version| !updates.contains(*version)) {
+            keys.entry(key).or_default().push(run_from(key, id));
         }
-        for (key, order) in orders {
-            for (one, next) in order.into_iter().tuple_windows() {
-                self.versions.entry((key, Some(one))).or_default().later.push(next);
-            }
+        // The run that began with a read of nothing comes before all others.
+        let openings = keys.keys().filter_map(|key| Some((*key, run_from(*key, updater((*key, None))?).last)));
+        let openings = openings.collect_vec();
+        for &(key, last) in &openings {
+            self.versions.entry((key, Some(last))).or_default().later.extend(keys[&key].iter().map(|run| run.first));
         }
+        if !openings.is_empty() {
+            self.add_cycles(|_| "incompatible-order".to_owned(), found);
+        }
+        let is_free = |id: &Id| !self.knotted.contains(id);
+        for runs in keys.values_mut() {
+            runs.retain(|run| is_free(&run.first) && is_free(&run.last));
+            runs.iter_mut().for_each(|run| run.readers.retain(is_free));
+        }
+        let (keys, advice) = (keys.into_values().collect_vec(), "read each key before writing it, or use list-append");
+        if keys.iter().any(|runs| runs.len() > 1)
+            && let Some(cycle) = orders::find(self.graph(), &keys, self.cells.rules, self.operations, advice)?
+        {
+            super::add_lack_of_order(found, self.explain(&cycle));
+        }
+        Ok(())
     }
 
     fn graph(&mut self) -> Dependencies {
@@ -278,6 +318,12 @@ impl Inference<'_> {
             }
         }
         self.cells.rules.orders.iter().for_each(|order| graph.add_order(*order, self.operations, &self.is_committed));
+        if !self.knotted.is_empty() {
+            let is_free = |node: NodeIndex| !self.knotted.contains(&(node.index() as Id));
+            graph.0.retain_edges(|graph, edge| {
+                graph.edge_endpoints(edge).is_some_and(|it| is_free(it.0) && is_free(it.1))
+            });
+        }
         graph
     }
 

@@ -7,7 +7,7 @@ use super::{
     Rules,
     graph::{Edge, Graph},
 };
-use crate::history::Id;
+use crate::{history::Id, value::IndexSet};
 use petgraph::{
     algo::kosaraju_scc,
     graph::{DiGraph, EdgeReference, NodeIndex},
@@ -89,6 +89,14 @@ pub fn find(graph: &Graph, rules: Rules) -> Vec<Cycle> {
         }
     }
     cycles
+}
+
+/// The transactions that have a part in a knot with one of these cycles.
+pub fn knotted_with(cycles: &[Cycle], graph: &Graph, rules: Rules) -> IndexSet<Id> {
+    let blamed = IndexSet::from_iter(cycles.iter().map(|cycle| cycle.0[0].0));
+    let knots = (!cycles.is_empty()).then(|| knots(graph, |edge| rules.shape.allows(edge))).into_iter().flatten();
+    let knots = knots.map(|knot| Vec::from_iter(knot.node_weights().flatten().copied()));
+    knots.filter(|ids| ids.iter().any(|id| blamed.contains(id))).flatten().collect()
 }
 
 /// The strongly connected components that have a cycle, by the edges that count.

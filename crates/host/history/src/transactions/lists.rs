@@ -6,13 +6,15 @@ use super::{
     Rules,
     cycles::{self, Shape},
     graph::{Dependencies, Edge},
+    orders::{self, Run},
     steps_of_line,
 };
 use crate::{
-    Level, Verdict,
+    Level,
     history::{Checker, Id, Line, Operations, Outcome},
     judgement::Anomalies,
-    value::{Atom, Atoms, IndexMap, IndexSet, Value},
+    proof::{Doubt, Proof},
+    value::{Atom, Atoms, IndexMap, Value},
 };
 use itertools::Itertools;
 use std::ops::Range;
@@ -20,8 +22,6 @@ use std::ops::Range;
 const MAX_STEPS: usize = 500_000_000;
 /// Of the reads that are no prefix, so many are kept whole.
 const MAX_STRAY_READS: usize = 1000;
-/// How many orders of the unread appends are tried.
-const MAX_GUESSES: usize = 8;
 /// The position of an element that no read shows, and the writer of one that nobody appended.
 pub(super) const NONE: u32 = u32::MAX;
 
@@ -92,10 +92,9 @@ impl Checker for Lists {
         Ok(())
     }
 
-    fn check(mut self: Box<Self>, operations: &Operations, found: &mut Anomalies) -> Verdict {
-        if let Err(why) = self.find_writers(operations, found) {
-            return Verdict::Unchecked(why);
-        }
+    fn check(&mut self, operations: &Operations, found: &mut Anomalies, proof: &mut Proof) -> Result<(), Doubt> {
+        self.find_writers(operations, found).map_err(Doubt::Unchecked)?;
+        self.prove(proof);
         let mut is_committed = Vec::from_iter(operations.all.iter().map(|it| it.outcome == Outcome::Done));
         for &writer in self.keys.values().flat_map(|key| &key.writers).filter(|writer| **writer != NONE) {
             is_committed[writer as usize] = operations[writer].outcome != Outcome::Failed;
@@ -103,7 +102,7 @@ impl Checker for Lists {
         let mut graph = Dependencies::new(self.spans.len());
         self.order_writes(&is_committed, &mut graph);
         let mut inference =
-            Inference { lists: &self, operations, is_committed, graph, updaters: IndexMap::default(), found };
+            Inference { lists: self, operations, is_committed, graph, updaters: IndexMap::default(), found };
         let mut steps = Vec::new();
         for id in 0..self.spans.len() as Id {
             if inference.is_committed[id as usize] {
@@ -119,15 +118,22 @@ impl Checker for Lists {
         for cycle in &cycles {
             found.add_sized(&cycle.name(), cycle.0.len(), || self.explain(cycle, operations));
         }
-        if self.keys.values().all(|key| key.list.is_empty()) {
-            return Verdict::Unproven("no completed read of it saw an append".to_owned());
-        }
         // Only snapshot isolation can forbid every order of the appends that no read shows, though the graph has no cycle.
-        let unordered = Vec::from_iter(self.keys.values().map(|key| &key.late).filter(|late| late.len() > 1));
-        if self.rules.shape != Shape::Nonadjacent || unordered.is_empty() || !cycles.is_empty() {
-            return Verdict::Sound;
+        if self.rules.shape != Shape::Nonadjacent || !cycles.is_empty() {
+            return Ok(());
         }
-        self.order_unread(&unordered, graph, operations)
+        let run = |id: &Id| Run { first: *id, last: *id, readers: Vec::new() };
+        let unread = Vec::from_iter(self.keys.values().map(|key| key.late.iter().map(run).collect()));
+        if let Some(cycle) = orders::find(graph, &unread, self.rules, operations, "read every key at the end")? {
+            let mut later = Anomalies::default();
+            super::add_lack_of_order(&mut later, self.explain(&cycle, operations));
+            found.append(later);
+        }
+        Ok(())
+    }
+
+    fn key_name(&self, key: usize, operations: &Operations) -> Option<String> {
+        self.keys.get_index(key).map(|(key, _)| operations.atoms.show(*key))
     }
 }
 
@@ -269,25 +275,22 @@ impl Lists {
         }
     }
 
-    /// Seeks an order of each key's unread appends that makes no cycle. Two that are in one change places.
-    fn order_unread(&self, writers: &[&Vec<Id>], mut graph: Dependencies, operations: &Operations) -> Verdict {
-        let (mut places, certain) = (graph.likely_order(self.rules, operations), graph.0.edge_count());
-        for _ in 0..MAX_GUESSES {
-            let orders = writers.iter().map(|writers| writers.iter().copied().sorted_by_key(|id| places[*id as usize]));
-            let guessed: IndexSet<(Id, Id)> = orders.flat_map(Itertools::tuple_windows).collect();
-            guessed.iter().for_each(|(one, next)| graph.add(*one, *next, Edge::WriteWrite));
-            let cycles = cycles::find(&graph.0, self.rules);
-            if cycles.is_empty() {
-                return Verdict::Sound;
+    fn prove(&self, proof: &mut Proof) {
+        // Reads that may hold what is later undone show no places that last.
+        let most = if self.rules.reads_are_committed() { NONE } else { 1 };
+        for id in 0..self.spans.len() as Id {
+            for &Step { key, action } in self.steps_of(id) {
+                let (key, writers) = (key as usize, &self.keys[key as usize].writers);
+                match action {
+                    Action::Append { place, .. } => proof.write(key, id, place.saturating_add(1).min(most)),
+                    Action::Read { length } if writers.iter().take(length as usize).any(|writer| *writer != id) => {
+                        proof.read(key, id, length.min(most));
+                    }
+                    Action::Stray(_) => proof.read(key, id, 1),
+                    Action::Read { .. } | Action::Unread => {}
+                }
             }
-            for cycle in cycles {
-                let mut pairs = cycle.0.iter().map(|(id, _)| *id).circular_tuple_windows::<(Id, Id)>();
-                let wrong = pairs.find(|pair| guessed.contains(pair));
-                wrong.into_iter().for_each(|(one, next)| places.swap(one as usize, next as usize));
-            }
-            graph.0.retain_edges(|_, edge| edge.index() < certain);
         }
-        super::unknown_order("read every key at the end")
     }
 
     fn order_writes(&mut self, is_committed: &[bool], graph: &mut Dependencies) {

@@ -5,14 +5,16 @@ mod cells;
 mod cycles;
 mod graph;
 mod lists;
+mod orders;
 mod words;
 
 pub use cells::Cells;
 pub use lists::Lists;
 
 use crate::{
-    Level, Verdict,
+    Level,
     history::{Line, expected},
+    judgement::{Anomalies, Example},
     value::Value,
 };
 use cycles::Shape;
@@ -35,9 +37,11 @@ fn steps_of_line<'a>(line: &Line<'a>, write: &str) -> Result<impl Iterator<Item 
     Ok(Line::list(line.value)?.map(step))
 }
 
-/// A cycle through a guessed order of writes may be the fault of the guess.
-fn unknown_order(advice: &str) -> Verdict {
-    Verdict::Unproven(format!("the order of its writes is unknown, and the likeliest does not explain it: {advice}"))
+/// Notes that every order of the writes has a cycle, such as this one.
+fn add_lack_of_order(found: &mut Anomalies, mut example: Example) {
+    example.explanation =
+        vec!["Every order of the writes that no read orders has a cycle, such as this one.".to_owned()];
+    found.add("incompatible-order", || example);
 }
 
 /// What a level forbids.

@@ -1,6 +1,8 @@
 mod collections;
 mod orders;
 mod planted;
+mod proofs;
+mod specified;
 mod store;
 mod text;
 

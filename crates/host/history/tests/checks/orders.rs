@@ -220,3 +220,58 @@ fn a_history_passes_only_if_an_order_exists_and_nearly_always_then() {
     assert!(100 * doubted < sound, "{doubted} of {sound}");
     println!("{doubted} of {sound}");
 }
+
+/// A store that does one transaction at a time, each of which reads what it writes. It often stalls, and all that wait
+/// then time out, and take effect in any order or never.
+#[test]
+fn transactions_of_unknown_outcome_cost_a_serial_store_no_verdict() {
+    for seed in 0..100 {
+        let (luck, mut held, mut lines) = (&mut StdRng::seed_from_u64(seed), [None; 4], Vec::new());
+        for round in 0..150 {
+            let is_stalled = round % 30 == 10;
+            let mut calls = Vec::from_iter((0..if is_stalled { 6 } else { 1 }).map(|process| {
+                let keys = Vec::from_iter((0..4).filter(|_| luck.random()));
+                (process, keys, (is_stalled || luck.random()).then_some(10 * round + process))
+            }));
+            let line = |kind, (process, keys, new): &(u32, Vec<usize>, Option<u32>), held: &[Option<u32>; 4]| {
+                let steps = |key: &usize| {
+                    [json!(["r", key, held[*key]])].into_iter().chain(new.map(|new| json!(["w", key, new])))
+                };
+                json!({"type": kind, "process": process, "value": Vec::from_iter(keys.iter().flat_map(steps))})
+            };
+            lines.extend(calls.iter().map(|call| line("invoke", call, &[None; 4])));
+            calls.shuffle(luck);
+            for call @ (_, keys, new) in &calls {
+                lines.push(line(if is_stalled { "info" } else { "ok" }, call, &held));
+                let takes_effect = !is_stalled || luck.random_ratio(4, 5);
+                keys.iter().filter(|_| takes_effect).for_each(|key| held[*key] = new.or(held[*key]));
+            }
+        }
+        for level in [StrictSerializable, Serializable, SnapshotIsolation] {
+            assert_eq!(
+                crate::cause(&judge(lines.iter().join("\n"), Model::RwRegister, level)),
+                "pass",
+                "{seed} {level}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_few_blind_writes_are_tried_in_every_order() {
+    for seed in 0..5000 {
+        let mut all = draw(&mut StdRng::seed_from_u64(seed), true);
+        for step in all.iter_mut().flat_map(|it| &mut it.steps) {
+            if let Step::Read(key, seen) = step {
+                *step = Step::ReadLast(*key, seen.last().copied());
+            }
+        }
+        let text = text_of(&all, Model::RwRegister);
+        for level in Model::RwRegister.levels().iter().filter(|level| **level != ReadUncommitted) {
+            let exists = has_order(*level, &all, &mut vec![], &mut vec![State::default()]);
+            let judged = judge(&text, Model::RwRegister, *level);
+            assert_eq!(judged.anomalies.is_empty(), exists, "{level} {seed} {:?}\n{text}", judged.verdict);
+            assert!(!crate::cause(&judged).contains("likeliest"), "{level} {seed}\n{text}");
+        }
+    }
+}

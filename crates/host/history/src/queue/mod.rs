@@ -1,10 +1,13 @@
 //! A queue: `enqueue` has a message, `dequeue` returns one or none, and `drain` returns all that are left.
 
+mod order;
+
 use crate::{
-    Level, Verdict,
+    Level,
     history::{Checker, Id, Line, Operations, Outcome},
     judgement::{Anomalies, Example},
-    value::{Atom, Atoms, IndexMap},
+    proof::{Doubt, Proof},
+    value::{Atom, Atoms, IndexMap, IndexSet},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -21,7 +24,8 @@ struct Message {
     enqueues: Vec<Id>,
     /// Each with its position in what that operation returned.
     deliveries: Vec<(Id, usize)>,
-    may_be_taken: bool,
+    /// The first operation of unknown outcome that says that it may have taken it.
+    taker: Option<Id>,
 }
 
 pub struct Queue {
@@ -49,36 +53,6 @@ impl Queue {
             .filter(|(id, its)| **its == kind && operations[*id].outcome == outcome)
             .map(|it| it.0)
             .collect()
-    }
-
-    /// A message must not be delivered before one whose enqueuing was done when its own began.
-    fn check_order(&self, operations: &Operations, found: &mut Anomalies) {
-        let once = |(atom, message): (&Atom, &Message)| {
-            let mut enqueues = message.enqueues.iter().filter(|id| operations[**id].outcome != Outcome::Failed);
-            Some((*enqueues.next()?, *message.deliveries.first()?, *atom))
-        };
-        let mut by_call = Vec::from_iter(self.messages.iter().filter_map(once));
-        let mut by_end = by_call.clone();
-        by_call.sort_by_key(|it| it.0);
-        by_end.sort_by_key(|it| operations[it.0].done_by());
-        let (mut earlier, mut latest) = (by_end.into_iter().peekable(), None);
-        for (enqueue, delivery, atom) in by_call {
-            while let Some((its, delivery, atom)) =
-                earlier.next_if(|it| operations[it.0].done_by() < operations[enqueue].call)
-            {
-                latest = latest.max(Some((delivery, its, atom)));
-            }
-            let Some((its_delivery, its_enqueue, its_atom)) = latest else { continue };
-            let is_in_one_drain = its_delivery.0 == delivery.0 && delivery.1 < its_delivery.1;
-            if is_in_one_drain || operations[delivery.0].end < operations[its_delivery.0].call {
-                found.add("reordering", || {
-                    let [own, other] = [atom, its_atom].map(|atom| operations.atoms.show(atom));
-                    let shown = [(delivery.0, &own), (its_delivery.0, &other), (its_enqueue, &other), (enqueue, &own)];
-                    let sentence = format!("{own} was delivered before {other}, though T3 ended before T4 began.");
-                    Example::new(shown.map(|(id, message)| self.words(id, message)), sentence)
-                });
-            }
-        }
     }
 }
 
@@ -111,15 +85,19 @@ impl Checker for Queue {
         for (place, message) in messages.into_iter().enumerate() {
             let message = self.messages.entry(atoms.of(message)).or_default();
             message.deliveries.extend((outcome == Outcome::Done).then_some((id, place)));
-            message.may_be_taken = true;
+            message.taker = message.taker.into_iter().chain((outcome == Outcome::Unknown).then_some(id)).min();
         }
         Ok(())
     }
 
-    fn check(self: Box<Self>, operations: &Operations, found: &mut Anomalies) -> Verdict {
+    fn check(&mut self, operations: &Operations, found: &mut Anomalies, proof: &mut Proof) -> Result<(), Doubt> {
+        self.with(Kind::Enqueue, Outcome::Done, operations).into_iter().for_each(|id| proof.write(0, id, 1));
+        let delivering = IndexSet::from_iter(self.messages.values().flat_map(|it| &it.deliveries).map(|it| it.0));
+        let reads = (0..).zip(&self.kinds).filter(|(_, kind)| **kind != Kind::Enqueue);
+        reads.clone().for_each(|(id, _)| proof.binding_read(0, id, !delivering.contains(&id)));
         let drain = self.with(Kind::Drain, Outcome::Done, operations).pop();
         let (mut missing, mut is_undrained, mut may_lag) = (Vec::new(), false, false);
-        for (&atom, Message { enqueues, deliveries, may_be_taken }) in &self.messages {
+        for (&atom, Message { enqueues, deliveries, taker }) in &self.messages {
             let example = |ids: &[Id], what| {
                 let message = operations.atoms.show(atom);
                 Example::new(ids.iter().map(|id| self.words(*id, &message)), format!("T1 delivered {message}{what}."))
@@ -127,10 +105,10 @@ impl Checker for Queue {
             let mut effective = enqueues.iter().copied().filter(|id| operations[*id].outcome != Outcome::Failed);
             let enqueue = effective.next();
             if effective.next().is_some() {
-                return Verdict::Unchecked(format!("the message {} is enqueued twice", operations.atoms.show(atom)));
+                return Err(Doubt::Unchecked(format!("the message {} is enqueued twice", operations.atoms.show(atom))));
             }
             match (&deliveries[..], enqueue) {
-                ([], Some(enqueue)) if !may_be_taken && operations[enqueue].outcome == Outcome::Done => match drain {
+                ([], Some(enqueue)) if taker.is_none() && operations[enqueue].outcome == Outcome::Done => match drain {
                     Some(drain) if operations[enqueue].end < operations[drain].call => {
                         match operations.settling.is_over(&operations[enqueue], &operations[drain]) {
                             true => missing.push((drain, enqueue, atom)),
@@ -152,8 +130,13 @@ impl Checker for Queue {
                 _ => {}
             }
         }
+        let mut order = Ok(());
         if self.level == Level::Linearizable {
-            self.check_order(operations, found);
+            // A drain ends by finding the queue empty.
+            let is_empty = |(id, kind): &(Id, &Kind)| **kind == Kind::Drain || !delivering.contains(id);
+            let empties = reads.filter(is_empty).map(|it| it.0).filter(|id| operations[*id].outcome == Outcome::Done);
+            let lost = IndexSet::from_iter(missing.iter().map(|(.., atom)| *atom));
+            order = order::check(self, &Vec::from_iter(empties), &lost, operations, found);
         }
         // A dequeue of unknown outcome may have taken one message, and such a drain any number.
         let takers = self.with(Kind::Dequeue, Outcome::Unknown, operations).len();
@@ -161,9 +144,9 @@ impl Checker for Queue {
             && (missing.len() <= takers || !self.with(Kind::Drain, Outcome::Unknown, operations).is_empty())
         {
             let count = missing.len();
-            return Verdict::Unproven(format!(
+            return Err(Doubt::Unproven(format!(
                 "operations of unknown outcome may have taken its {count} missing messages"
-            ));
+            )));
         }
         for &(drain, enqueue, atom) in missing.iter().skip(takers) {
             found.add("lost-message", || {
@@ -173,13 +156,8 @@ impl Checker for Queue {
                 Example::new([drain, enqueue].map(|id| self.words(id, &message)), sentence)
             });
         }
-        match () {
-            () if self.with(Kind::Enqueue, Outcome::Done, operations).is_empty() => {
-                Verdict::Unproven("no `enqueue` of it completed".to_owned())
-            }
-            () if is_undrained => Verdict::Unproven("no `drain` of it completed after its last `enqueue`".to_owned()),
-            () if may_lag => operations.settling.doubt(),
-            () => Verdict::Sound,
-        }
+        Doubt::unless(!self.with(Kind::Enqueue, Outcome::Done, operations).is_empty(), "no `enqueue` of it completed")?;
+        Doubt::unless(!is_undrained, "no `drain` of it completed after its last `enqueue`")?;
+        operations.settling.doubt_if(may_lag).and(order)
     }
 }
