@@ -264,6 +264,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [ctrl-c-as-a-search-ends-loses-all-its-findings](ctrl-c-as-a-search-ends-loses-all-its-findings.md) | An interrupt as a search ended lost all its findings | searches | loss | fixed |
 | [search-discards-a-no-verdict-run-that-it-keeps](search-discards-a-no-verdict-run-that-it-keeps.md) | A search discarded a run with no verdict that it meant to keep | searches | loss | fixed |
 | [search-overwrites-anothers-summary](search-overwrites-anothers-summary.md) | A search overwrote another episode's `search.json` | searches | loss | fixed |
+| [retry-of-a-finding-says-fixed-though-its-test-is-now-skipped](retry-of-a-finding-says-fixed-though-its-test-is-now-skipped.md) | `retry` said `fixed` though the failed test was now skipped | searches | false pass | fixed |
 | [search-passes-while-its-hosts-are-drained](search-passes-while-its-hosts-are-drained.md) | A search passed while its hosts were drained | searches | false pass | fixed |
 | [collect-by-id-takes-a-shrunk-run-for-the-whole-plan](collect-by-id-takes-a-shrunk-run-for-the-whole-plan.md) | `collect ID` takes a shrunk run for the whole plan | searches | false pass | fixed |
 | [mute-that-matches-a-members-name-hides-its-assertions-in-retry](mute-that-matches-a-members-name-hides-its-assertions-in-retry.md) | A mute that matched a member's name hid its assertions in `search` and `retry` | searches | false pass | fixed |
@@ -364,6 +365,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | causes | wrong answer | fixed |
 | [harmless-exception-merges-failures](harmless-exception-merges-failures.md) | Another thread's harmless exception merges two failures | causes | wrong answer | fixed |
 | [junit-fails-a-go-test-of-an-episode-that-passed](junit-fails-a-go-test-of-an-episode-that-passed.md) | JUnit failed a Go test of an episode that passed | causes | wrong answer | fixed |
+| [junit-loses-a-failed-go-test-behind-64-mib-of-logs](junit-loses-a-failed-go-test-behind-64-mib-of-logs.md) | JUnit lost a failed Go test behind 64 MiB of logs | causes | wrong answer | fixed |
 | [known-failed-test-hides-a-drivers-later-exception](known-failed-test-hides-a-drivers-later-exception.md) | A known failed test hid a driver's later exception | causes | wrong answer | fixed |
 | [middle-exception-of-a-chain-is-dropped](middle-exception-of-a-chain-is-dropped.md) | The middle exception of a chain was dropped | causes | wrong answer | fixed |
 | [old-junit-file-behind-a-link-is-the-cause](old-junit-file-behind-a-link-is-the-cause.md) | An old JUnit file behind a link is the cause | causes | wrong answer | fixed |
@@ -818,6 +820,10 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
 | [killed-build-takes-an-images-name](killed-build-takes-an-images-name.md) | A kill during a build took the name off the user's image | kubernetes | loss | fixed |
+| [each-drops-a-cargo-target-that-shares-its-source](each-drops-a-cargo-target-that-shares-its-source.md) | `--each` dropped a Cargo target that shares its source | kubernetes | false pass | fixed |
+| [each-ignores-plain-go-tests-beside-a-ginkgo-suite](each-ignores-plain-go-tests-beside-a-ginkgo-suite.md) | `--each` ignored plain Go tests beside a Ginkgo suite | kubernetes | false pass | fixed |
+| [forks-of-pytest-miss-a-parameter-from-a-set-of-objects](forks-of-pytest-miss-a-parameter-from-a-set-of-objects.md) | Forks of pytest missed a parameter from a set of objects | kubernetes | false pass | fixed |
+| [only-failed-runs-another-parameter-and-finds-no-failure](only-failed-runs-another-parameter-and-finds-no-failure.md) | `--only-failed` ran another parameter, and found no failure | kubernetes | false pass | fixed |
 | [tracked-tests-vanish-when-git-refuses-the-checkout](tracked-tests-vanish-when-git-refuses-the-checkout.md) | Tracked tests vanished when git refused the checkout | kubernetes | false pass | fixed |
 | [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | kubernetes | false pass | fixed |
 | [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | kubernetes | false pass | fixed |
@@ -837,6 +843,8 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [a-stage-past-the-limit](a-stage-past-the-limit.md) | A run started from a stage that lay past its limit | kubernetes | wrong answer | fixed |
 | [a-suite-lacked-its-environment-or-began-early](a-suite-lacked-its-environment-or-began-early.md) | A suite lacked its environment, or began too early | kubernetes | wrong answer | fixed |
 | [cut-first-boot-loses-a-nodes-mounts](cut-first-boot-loses-a-nodes-mounts.md) | A first boot that was cut short lost a node's mounts | kubernetes | wrong answer | fixed |
+| [each-breaks-a-makefile-that-sets-pythonpath](each-breaks-a-makefile-that-sets-pythonpath.md) | `--each` broke a Makefile that sets `PYTHONPATH` | kubernetes | wrong answer | fixed |
+| [each-fails-pytest-tests-that-are-named-in-two-files](each-fails-pytest-tests-that-are-named-in-two-files.md) | `--each` failed pytest tests that are named in two files | kubernetes | wrong answer | fixed |
 | [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | kubernetes | wrong answer | fixed |
 | [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | kubernetes | wrong answer | fixed |
 | [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | kubernetes | wrong answer | fixed in the example |

@@ -1,6 +1,7 @@
 //! Tests that drive the real `lockstep` binary. They are one program, so that they are linked once.
 //! What their guests run is in the folders beside this one.
 
+mod runners;
 mod support;
 
 mod aimed_faults;

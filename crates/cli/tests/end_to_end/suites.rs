@@ -15,28 +15,28 @@ command = ["sh", "-c", "n=0; while :; do n=$((n + 1)); echo $n | busybox nc -l -
 const ASK: &str = "busybox nc db 7000 < /dev/null";
 
 /// By their names, whether tests have passed, failed or been skipped.
-type Outcomes = BTreeMap<String, &'static str>;
+pub type Outcomes = BTreeMap<String, &'static str>;
 
 impl Scratch {
     /// A project in a folder of its own, so that the caches are no part of it.
-    fn project(keys: &str, files: &[(&str, &str)]) -> Self {
+    pub fn project(keys: &str, files: &[(&str, &str)]) -> Self {
         let scratch = Self::new();
         scratch.write("project/episode.toml", format!("{CLUSTER}[test]\nstart = '1s'\n{keys}"));
         files.iter().for_each(|(name, text)| _ = scratch.write(&format!("project/{name}"), text));
         scratch
     }
 
-    fn in_project(&self, args: &[&str]) -> Finished {
+    pub fn in_project(&self, args: &[&str]) -> Finished {
         let mut command = self.command(args);
         command.current_dir(self.path("project"));
         Finished::of(command)
     }
 
-    fn test(&self, args: &[&str]) -> Finished {
+    pub fn test(&self, args: &[&str]) -> Finished {
         self.in_project(&[&["test", "--out", "../out", "--junit", "../junit.xml"], args].concat())
     }
 
-    fn outcomes(&self, junit: &str) -> Outcomes {
+    pub fn outcomes(&self, junit: &str) -> Outcomes {
         let word = |status| match status {
             Status::Passed => "pass",
             Status::Skipped => "skip",
@@ -45,7 +45,7 @@ impl Scratch {
         cases::in_file(&self.path(junit)).unwrap().into_iter().map(|case| (case.name, word(case.status))).collect()
     }
 
-    fn use_own_pytest(&mut self) {
+    pub fn use_own_pytest(&mut self) {
         self.shell(&format!(
             r#"/usr/bin/python3 -m venv --without-pip own; packages=$PWD/$(echo own/lib/*/site-packages)
             cd "$(PATH={:?}:$PATH python3 -c 'import pytest; print(pytest.__path__[0])')/.."
@@ -60,7 +60,7 @@ impl Scratch {
     }
 }
 
-fn outcomes<const N: usize>(pairs: [(&str, &'static str); N]) -> Outcomes {
+pub fn outcomes<const N: usize>(pairs: [(&str, &'static str); N]) -> Outcomes {
     pairs.into_iter().map(|(name, outcome)| (name.to_owned(), outcome)).collect()
 }
 

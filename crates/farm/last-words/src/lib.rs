@@ -68,6 +68,7 @@ pub enum Status {
 #[derive(Default)]
 pub struct LastWords {
     go: Go,
+    cargo_cases: Vec<Case>,
     runners: Runners,
     ending: Ending,
     /// When a runner last said that something had failed.
@@ -85,6 +86,8 @@ pub struct LastWords {
 pub struct Said {
     /// Each run of a test that `go test` names.
     pub go_cases: Vec<Case>,
+    /// Each test that `cargo test` names with its result.
+    pub cargo_cases: Vec<Case>,
     /// Other runners name only those that failed.
     pub other_cases: Vec<Case>,
     /// What runners say went wrong, in the order of their tests' names.
@@ -123,6 +126,17 @@ fn go_event(line: &[u8]) -> Option<GoEvent> {
     let may_be_event =
         [&br#"{"Time":"#[..], br#"{"Action":"#, br#"{"ImportPath":"#].iter().any(|it| line.starts_with(it));
     may_be_event.then(|| serde_json::from_slice(line).ok())?
+}
+
+fn cargo_case(line: &str) -> Option<Case> {
+    let (name, result) = line.strip_prefix("test ")?.split_once(" ... ")?;
+    let status = match result.split(',').next()? {
+        "ok" => Status::Passed,
+        "ignored" => Status::Skipped,
+        "FAILED" => Status::Failed(Complaint::default(), String::new()),
+        _ => return None,
+    };
+    Some(Case { class: None, name: name.trim_end_matches(" - should panic").to_owned(), status })
 }
 
 /// A line as its program printed it.
@@ -182,6 +196,7 @@ impl LastWords {
         if of_go == Read::Failure && self.runners.is_listing_specs() {
             self.go.excuse_last(package);
         }
+        self.cargo_cases.extend(cargo_case(&text).filter(|_| self.cargo_cases.len() < MAX_TESTS));
         self.is_indented |= text == "    running 1 test";
         let names_failure = self.runners.add(text.strip_prefix("    ").filter(|_| self.is_indented).unwrap_or(&text));
         let is_late = at_ns.saturating_sub(self.reported_ns) > LAST_BURST_NS;
@@ -229,7 +244,7 @@ impl LastWords {
         {
             last.message = format!("{cause} ... {}", last.message);
         }
-        Said { go_cases: self.go.cases, other_cases, reported, last }
+        Said { go_cases: self.go.cases, cargo_cases: self.cargo_cases, other_cases, reported, last }
     }
 
     pub fn complaints(self) -> Vec<Complaint> {

@@ -1,6 +1,11 @@
 //! A driver's own tests, from the JUnit files among its results and from its output.
 
-use crate::{Complaint, output::Line, seek::Log, signs::shape};
+use crate::{
+    Complaint,
+    output::Line,
+    seek::Log,
+    signs::{hash, shape},
+};
 use itertools::Itertools;
 use lockstep_last_words::{self as last_words, LastWords, MAX_TESTS, Said};
 pub use lockstep_last_words::{Case, Status};
@@ -8,15 +13,16 @@ use quick_xml::{
     Reader, XmlVersion,
     events::{BytesStart, Event, attributes::Attribute},
 };
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeSet, HashSet},
     fs::File,
-    io::{self, BufRead, BufReader, Read},
+    io::{self, BufRead, BufReader},
     path::Path,
 };
 
-/// Of each file, and of the end of a member's output.
-const BYTES_READ: u64 = 64 << 20;
+/// Of one tag or text in a file, which is held in memory.
+const PIECE_BYTES: u64 = 64 << 20;
 const TEXT_BYTES: usize = 16 << 10;
 const MAX_COMPLAINTS: usize = 100;
 
@@ -40,9 +46,48 @@ pub fn read(folder: &Path, member: &str, may_have_failed: bool) -> io::Result<Ve
     Ok(cases)
 }
 
-/// Why a member ended: the tests that failed, and what it said near its end if that is more.
-pub(crate) fn complaints(folder: &Path, member: &str) -> io::Result<Vec<Complaint>> {
-    let (cases, Said { reported, last, .. }) = (in_files(folder, member)?, in_output(folder, member)?);
+/// How a member's tests ended, where its runner says so of each. They are hashes of their names, since every run of a
+/// search has this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Roll {
+    passed: BTreeSet<u32>,
+    others: BTreeSet<u32>,
+}
+
+impl Roll {
+    fn key(name: &str, suite: Option<&str>) -> u32 {
+        hash(suite.unwrap_or_default().bytes().chain([0]).chain(name.bytes()))
+    }
+
+    /// Each is named as its failure would be.
+    fn add(&mut self, (name, suite): (String, Option<String>), status: &Status) {
+        let key = Self::key(&name, suite.as_deref());
+        if *status == Status::Passed { &mut self.passed } else { &mut self.others }.insert(key);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.passed.is_empty() && self.others.is_empty()
+    }
+
+    /// Whether a test has passed each time, if it is listed. It is named as in a [`Complaint`].
+    pub fn has_passed(&self, test: &str, suite: Option<&str>) -> Option<bool> {
+        let key = Self::key(test, suite);
+        if self.others.contains(&key) { Some(false) } else { self.passed.contains(&key).then_some(true) }
+    }
+}
+
+/// Why a member ended: the tests that failed, and what it said near its end if that is more. And how all its tests did.
+pub(crate) fn complaints_and_roll(folder: &Path, member: &str) -> io::Result<(Vec<Complaint>, Roll)> {
+    let (cases, said, mut roll) = (in_files(folder, member)?, in_output(folder, member)?, Roll::default());
+    cases.iter().for_each(|case| roll.add(test_and_suite(case), &case.status));
+    for Case { class, name, status } in said.go_cases.iter().chain(&said.cargo_cases) {
+        roll.add((name.clone(), class.clone()), status);
+    }
+    Ok((complaints_among(cases, said), roll))
+}
+
+fn complaints_among(cases: Vec<Case>, Said { reported, last, .. }: Said) -> Vec<Complaint> {
     let failed = |case: Case| if let Status::Failed(complaint, _) = case.status { Some(complaint) } else { None };
     let (is_listed, mut all) = (lists(&cases), Vec::from_iter(cases.into_iter().filter_map(failed)));
     // The report of a runner that is not known here may end with anything, and with one of its tests' exceptions.
@@ -61,16 +106,17 @@ pub(crate) fn complaints(folder: &Path, member: &str) -> io::Result<Vec<Complain
         let more = all.split_off(MAX_COMPLAINTS).len();
         all.push(Complaint::new(format!("{more} more tests failed"), None));
     }
-    Ok(all.into_iter().chain(last).collect())
+    all.into_iter().chain(last).collect()
+}
+
+fn own_name(name: &str) -> &str {
+    name.split(['[', '(']).next().and_then(|name| name.trim_end().rsplit(['.', ':', ' ']).next()).unwrap_or(name)
 }
 
 /// Tells whether a test that the output names is among these. The two may put other things before and after its own name.
 fn lists(cases: &[Case]) -> impl Fn(&str) -> bool + use<> {
-    fn own(name: &str) -> &str {
-        name.split(['[', '(']).next().and_then(|name| name.trim_end().rsplit(['.', ':', ' ']).next()).unwrap_or(name)
-    }
-    let names: HashSet<_> = cases.iter().map(|case| own(&case.name).to_owned()).collect();
-    move |name| names.contains(own(name))
+    let names: HashSet<_> = cases.iter().map(|case| own_name(&case.name).to_owned()).collect();
+    move |name| names.contains(own_name(name))
 }
 
 /// A member with no files printed nothing.
@@ -79,7 +125,7 @@ fn in_output(folder: &Path, member: &str) -> io::Result<Said> {
     match Log::open(folder, member) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         log => log?
-            .tail(u64::MAX, BYTES_READ)?
+            .tail(u64::MAX, u64::MAX)?
             .try_for_each(|line| line.map(|line| Line::untagged(line).add_to(&mut words)))?,
     }
     Ok(words.finish())
@@ -92,7 +138,7 @@ fn in_files(folder: &Path, member: &str) -> io::Result<Vec<Case>> {
 
 /// A file that is no JUnit report has none.
 pub fn in_file(path: &Path) -> io::Result<Vec<Case>> {
-    let (mut file, mut cases) = (BufReader::new(File::open(path)?.take(BYTES_READ)), Vec::new());
+    let (mut file, mut cases) = (BufReader::new(File::open(path)?), Vec::new());
     let head = file.fill_buf()?;
     if head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(head).trim_ascii_start().starts_with(b"<") {
         parse(file, &mut cases);
@@ -113,18 +159,35 @@ fn attribute(element: &BytesStart, name: &str) -> Option<String> {
     Some(value[..value.floor_char_boundary(last_words::BYTES_KEPT)].to_owned()).filter(|value| !value.is_empty())
 }
 
+/// What a failure calls a case of a JUnit file. Go's classes are the paths of packages.
+fn test_and_suite(Case { class, name, .. }: &Case) -> (String, Option<String>) {
+    let own = class.as_ref().and_then(|class| class.rsplit('/').next()).filter(|class| class != name);
+    (own.map_or_else(|| name.clone(), |class| format!("{class}.{name}")), class.clone().filter(|it| it.contains('/')))
+}
+
 /// Adds the cases before the first flaw, since a runner may be killed as it writes. Other XML has none.
 fn parse(xml: impl BufRead, cases: &mut Vec<Case>) {
-    let (mut reader, mut buffer, mut is_junit) = (Reader::from_reader(xml), Vec::new(), false);
+    let (mut reader, mut buffer, mut is_junit) = (Reader::from_reader(xml.take(PIECE_BYTES)), Vec::new(), false);
     reader.config_mut().expand_empty_elements = true;
     // The open case, and the message and text of its open failure.
     let (mut case, mut failure) = (Case::default(), None::<(String, String)>);
     // The last case that was skipped is a `todo` test of Node.js.
     let mut may_fail = false;
-    while cases.len() < MAX_TESTS {
+    loop {
+        if cases.len() > 2 * MAX_TESTS {
+            cases.sort_by_key(|case| matches!(case.status, Status::Passed | Status::Skipped));
+            cases.truncate(MAX_TESTS);
+        }
         buffer.clear();
+        reader.get_mut().set_limit(PIECE_BYTES);
         let mut text = None;
-        match reader.read_event_into(&mut buffer) {
+        let event = reader.read_event_into(&mut buffer);
+        if reader.get_ref().limit() == 0 {
+            let why = Complaint::new("a JUnit file has a text of over 64 MiB, and was read no further".into(), None);
+            let (name, status) = ("the rest of the JUnit file".into(), Status::Unfinished(why));
+            return cases.extend(is_junit.then_some(Case { class: None, name, status }));
+        }
+        match event {
             Ok(Event::Start(element)) => match element.local_name().as_ref() {
                 b"testsuite" | b"testsuites" => is_junit = true,
                 _ if !is_junit => return,
@@ -147,11 +210,8 @@ fn parse(xml: impl BufRead, cases: &mut Vec<Case>) {
             }
             Ok(Event::End(_)) => {
                 if let Some((message, text)) = failure.take() {
-                    // Go's classes are the paths of packages.
-                    let class = case.class.as_ref().and_then(|class| class.rsplit('/').next());
-                    let test = class.filter(|class| *class != case.name).map(|class| format!("{class}.{}", case.name));
-                    let test = Some(test.unwrap_or_else(|| case.name.clone()));
-                    let suite = case.class.clone().filter(|class| class.contains('/'));
+                    let (test, suite) = test_and_suite(&case);
+                    let test = Some(test);
                     case.status =
                         Status::Failed(Complaint { test, suite, ..last_words::of_case(&message, &text) }, text);
                 }
@@ -215,6 +275,18 @@ mod tests {
             <testcase name='b'><failure message='lost'/></testcase>
             <testcase name='c'><skipped/><error message='torn'/></testcase></testsuite>";
         assert_eq!(shown(xml), ["a Skipped", "b | lost | ", "c | torn | "]);
+    }
+
+    fn complaints(folder: &Path, member: &str) -> io::Result<Vec<Complaint>> {
+        Ok(complaints_and_roll(folder, member)?.0)
+    }
+
+    #[test]
+    fn a_failure_counts_behind_any_amount_of_text_and_a_piece_that_is_too_large_is_named() {
+        let talker = |bytes| format!("<testcase name='a'><system-out>{}</system-out></testcase>", "x".repeat(bytes));
+        let file = |before: String| format!("<testsuite>{before}<testcase name='b'><failure message='no'/></testcase>");
+        assert_eq!(shown(&file(talker(1 << 20).repeat(65))).last().unwrap(), "b | no | ");
+        assert!(shown(&file(talker(65 << 20)))[0].starts_with("the rest of the JUnit file Unfinished"));
     }
 
     fn folder_with(file: &[u8]) -> tempfile::TempDir {

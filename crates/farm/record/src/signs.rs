@@ -43,6 +43,9 @@ pub struct Signs {
     /// Why it ended: the tests that failed, or what it said near its end. Earlier versions stored only `last_words`.
     #[serde(default)]
     pub complaints: Vec<Complaint>,
+    /// How its tests ended. Only searches note that.
+    #[serde(default)]
+    pub tests: cases::Roll,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +83,7 @@ pub fn read_all(folder: &Path, record: &mut Record, focus: Focus) -> io::Result<
 /// Gives each member whose command has failed feedback signals that have its complaints, and no lines.
 pub fn read_complaints(folder: &Path, record: &mut Record) -> io::Result<()> {
     for member in record.members.iter_mut().filter(|member| member.exit_code.is_some_and(|code| code != 0)) {
-        member.signs = Some(Signs::of_complaints(folder, &member.name)?);
+        member.signs = Some(Signs { tests: <_>::default(), ..Signs::of_complaints(folder, &member.name)? });
     }
     Ok(())
 }
@@ -221,11 +224,17 @@ impl Signs {
     }
 
     fn of_complaints(folder: &Path, member: &str) -> io::Result<Self> {
-        Ok(Self::new(Vec::new(), cases::complaints(folder, member).map_err(|error| unreadable(member, &error))?))
+        let (complaints, tests) = cases::complaints_and_roll(folder, member).map_err(|it| unreadable(member, &it))?;
+        Ok(Self { tests, ..Self::new(Vec::new(), complaints) })
     }
 
     fn new(lines: Vec<Sign>, complaints: Vec<Complaint>) -> Self {
-        Self { lines, last_words: complaints.last().map(|it| it.message.clone()).unwrap_or_default(), complaints }
+        Self {
+            lines,
+            last_words: complaints.last().map(|it| it.message.clone()).unwrap_or_default(),
+            complaints,
+            tests: <_>::default(),
+        }
     }
 
     /// At least one, though it may say nothing.

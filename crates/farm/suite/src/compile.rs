@@ -8,6 +8,7 @@ use lockstep_suite_plan::{Plan, Program, RESULTS_FOLDER, Runner};
 use memchr::memmem;
 use serde_json::Value;
 use std::{
+    collections::BTreeMap,
     env, fs, io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -69,6 +70,15 @@ fn relative(path: &str, folder: &Path) -> String {
         Ok(rest) => format!("./{}", rest.display()),
         Err(_) => path.into(),
     }
+}
+
+/// A program's source, and then what tells it from others of that source: its package, kind, name and platform.
+fn describe_target(message: &Value, folder: &Path) -> [String; 5] {
+    let text = |pointer| message.pointer(pointer).and_then(Value::as_str).unwrap_or_default();
+    // It is in PLATFORM/PROFILE/deps.
+    let platform = Path::new(text("/executable")).iter().nth_back(3).unwrap_or_default().display().to_string();
+    let [source, package] = ["/target/src_path", "/manifest_path"].map(|pointer| relative(text(pointer), folder));
+    [source, package, text("/target/kind/0").into(), text("/target/name").into(), platform]
 }
 
 impl Supplier<'_> {
@@ -147,16 +157,22 @@ impl Supplier<'_> {
         programs
             .iter_mut()
             .try_for_each(|(program, copy)| self.give_surroundings(member, program, &fs::read(copy)?))?;
+        let mut targets = BTreeMap::new();
         for message in messages.lines().flat_map(serde_json::from_str::<Value>) {
             let Some(path) = message["executable"].as_str() else { continue };
-            match programs.iter_mut().find(|(program, _)| program.words[0] == path) {
-                Some((program, _)) => {
-                    let source = message["target"]["src_path"].as_str().unwrap_or(path);
-                    program.name = relative(source, command.get_current_dir().unwrap_or(notes));
+            match programs.iter().position(|(program, _)| program.words[0] == path) {
+                Some(nth) => {
+                    _ = targets.insert(nth, describe_target(&message, command.get_current_dir().unwrap_or(notes)))
                 }
                 None if message["target"]["kind"][0] != "bin" => {}
                 None => give(member, path, self.copies.file(&fs::read(path)?, 0o755)?)?,
             }
+        }
+        for (nth, [source, own @ ..]) in &targets {
+            let namesakes = || targets.values().filter(|other| other[0] == *source);
+            let differs = |part: &usize| namesakes().any(|other| other[part + 1] != own[*part]);
+            let parts = (0..own.len()).filter(differs).map(|part| &*own[part]);
+            programs[*nth].0.name = Vec::from_iter([&**source].into_iter().chain(parts)).join(" ");
         }
         Ok(programs)
     }

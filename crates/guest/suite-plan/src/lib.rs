@@ -22,7 +22,7 @@ pub const RESULTS_FOLDER: &str = "/lockstep/suite-v1";
 pub const LISTED_PATH: &str = "/lockstep/suite-v1/listed.json";
 /// The one [`Test`] that a run has started.
 pub const STARTED_PATH: &str = "/lockstep/suite-v1/started.json";
-/// The message of the assertion that a run reaches if its one test was skipped. So its report says that, whatever else is kept.
+/// The message of the assertion that a run reaches if all its tests were skipped. So its report says that, whatever else is kept.
 pub const SKIPPED: &str = "lockstep: the test was skipped";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,19 +114,31 @@ pub enum Choice {
         specs: Vec<String>,
     },
     Ginkgo1,
+    /// The pattern for `-test.run` of the Go test that starts a Ginkgo suite, and the choice within that suite.
+    InGoTest(String, Box<Choice>),
+    /// The pattern for `-test.bench`.
+    GoBenchmark(String),
     /// The `PYTHONHASHSEED` of its listing. Parameters from a set are named by their places, which depend on that.
     Pytest(u32),
+    /// The same, and what tells its parameters from its function's others in whatever order a fork has them.
+    PytestValues(u32, String),
     Cargo,
 }
 
 impl Test {
     /// Whether a case that its run has reported is a subtest or a spec of it, and not the test itself under some name.
     pub fn has_part(&self, case: &str) -> bool {
-        match &self.choice {
-            _ if case == self.id.name => false,
-            Choice::Argument | Choice::All | Choice::Go(_) | Choice::GoPackage => true,
-            Choice::Ginkgo { specs, .. } => specs.iter().any(|spec| spec == case),
-            Choice::Ginkgo1 | Choice::Pytest(_) | Choice::Cargo => false,
+        case != self.id.name && self.choice.has_part(case)
+    }
+}
+
+impl Choice {
+    fn has_part(&self, case: &str) -> bool {
+        match self {
+            Self::Argument | Self::All | Self::Go(_) | Self::GoBenchmark(_) | Self::GoPackage => true,
+            Self::Ginkgo { specs, .. } => specs.iter().any(|spec| spec == case),
+            Self::InGoTest(_, inner) => inner.has_part(case),
+            Self::Ginkgo1 | Self::Pytest(_) | Self::PytestValues(..) | Self::Cargo => false,
         }
     }
 }

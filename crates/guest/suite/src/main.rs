@@ -52,7 +52,7 @@ fn run(words: Vec<String>) -> Result<i32> {
     }
     let suite = Suite::new(&plan, words)?;
     match job {
-        Job::Whole | Job::Each if plan.list.is_empty() => suite.run_whole(),
+        Job::Whole | Job::Each if plan.list.is_empty() => exit_code(suite.run_whole()?, "the suite"),
         Job::Whole | Job::Each => run_in_turn(&suite),
         Job::List => fs::write(LISTED_PATH, serde_json::to_vec(&suite.list()?)?).map(|()| 0).context(LISTED_PATH),
         Job::Branch => run_alone(&suite, &test_of_branch()?, true),
@@ -83,14 +83,20 @@ fn test_of_branch() -> Result<Test> {
 fn run_alone(suite: &Suite, test: &Test, may_skip: bool) -> Result<i32> {
     fs::write(STARTED_PATH, serde_json::to_vec(test)?)?;
     match suite.run(test)? {
+        Ended::Skipped if !may_skip => bail!("{:?} is now skipped", test.id.name),
+        ended => exit_code(ended, &test.id.name),
+    }
+}
+
+fn exit_code(ended: Ended, name: &str) -> Result<i32> {
+    match ended {
         Ended::Passed => Ok(0),
         Ended::Failed(code) => Ok(code),
-        Ended::Skipped if !may_skip => bail!("{:?} is now skipped", test.id.name),
         Ended::Skipped => {
             let reached = json!({ "assert_type": "reachability", "message": SKIPPED, "hit": true, "must_hit": true, "condition": true });
             tell(&json!({ "antithesis_assert": reached })).map(|()| 0)
         }
-        Ended::NeverRan => bail!("the runner exited with 0, and never said that {:?} had run", test.id.name),
+        Ended::NeverRan => bail!("the runner exited with 0, and never said that {name:?} had run"),
     }
 }
 

@@ -110,6 +110,12 @@ impl Search {
         let plan = async |_: &Destination| {
             let mut episode = load::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             episode.branches.retain(|_| episode.sweeps.is_empty());
+            if lockstep_suite::forks::are_wanted(&episode) {
+                printer.notice(
+                    "a search ignores `each`: every branch runs the whole suite, so its faults may miss the later tests. \
+                     `lockstep run` with a [[sweep]] gives each test its own faults",
+                );
+            }
             let search = SearchSettings { goal: if first { Goal::First } else { Goal::All }, for_ns, branches };
             Ok(Plan { episodes: vec![episode], results: None, search, retry: None })
         };

@@ -15,6 +15,7 @@ mod file;
 mod gaps;
 mod lacks;
 mod margins;
+mod own_test;
 mod queue;
 mod shifts;
 mod side;
@@ -34,6 +35,7 @@ use lockstep_api::{ClusterId, FailureKind, Finding, NoVerdictKind, RetrySettings
 use lockstep_episode::{Episode, derive_seed, units::format_duration};
 use lockstep_record::{Cause, Outcome, Record};
 use margins::{Margin, Margins};
+use own_test::OwnTests;
 use queue::Queue;
 use serde::{Deserialize, Serialize};
 use shifts::{Shift, Times};
@@ -48,6 +50,8 @@ const DEFAULT_RUNS: [u32; 2] = [30, 300];
 
 #[derive(Serialize, Deserialize)]
 pub struct Retry {
+    #[serde(default)]
+    own_tests: OwnTests,
     target: Target,
     /// Results of 0ff946fc may lack it.
     #[serde(default)]
@@ -224,6 +228,7 @@ impl Retry {
             file: Some(FileRun::new(Episode { mute: sides[1].episode.mute.clone(), ..new.clone() })),
             recurrence: Recurrence::default(),
             gaps: Gaps::default(),
+            own_tests: OwnTests::new(also.iter().chain([&failure]), &settings.record),
             failure,
             also,
             companions: in_any_build(old, &failure::all(&settings.record)).collect(),
@@ -315,7 +320,7 @@ impl Retry {
 
     /// Hears how a trial's run ended. `unmuted` gives those of its failures that the user does not know of.
     pub fn hear(&mut self, ticket: Ticket, run: Run, record: &Record, unmuted: impl FnOnce() -> Vec<FailureKind>) {
-        let number = ticket.trial;
+        let (number, record) = (ticket.trial, &*self.own_tests.judge(record));
         // One shift may have ended its trial while others ran.
         let Some(mut trial) = self.trials.remove(&number) else { return };
         self.runs_ended += 1;
@@ -463,6 +468,7 @@ impl Retry {
 
     /// Hears how a branch of the new episode ended. Only the failure in question counts in it.
     pub fn hear_of_file(&mut self, trunk: u16, branch: Option<u32>, run: Run, record: &Record) {
+        let record = &*self.own_tests.judge(record);
         let all = failure::all(record);
         let own = self.recurrence_in(&all);
         let Some(file) = &mut self.file else { return };

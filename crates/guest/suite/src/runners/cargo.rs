@@ -45,3 +45,11 @@ pub fn run(program: &Program, name: &str) -> Result<Ended> {
     let has = |totals: &str| lines.last().is_some_and(|line| line.starts_with(&format!("test result: ok. {totals};")));
     Ended::unless_failed(code, || Ok(Ended::of(has("1 passed; 0 failed"), has("0 passed; 0 failed; 1 ignored"))))
 }
+
+/// A harness of its own prints no totals, and passes by its exit code.
+pub fn run_target(program: &Program) -> Result<Ended> {
+    let mut command = command(program, arguments(program));
+    let (code, lines) = process::watch(&mut command, |line| line.starts_with("test result: "))?;
+    let has_none = |what: &str| lines.last().is_some_and(|line| line.contains(&format!(" 0 {what};")));
+    Ended::unless_failed(code, || Ok(Ended::of(!has_none("passed") || !has_none("measured"), !has_none("ignored"))))
+}

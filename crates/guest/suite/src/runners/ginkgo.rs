@@ -2,7 +2,7 @@
 
 use super::{
     Ended, Listed,
-    go::{quoted, take_flag},
+    go::{self, quoted, take_flag},
 };
 use crate::process::{self, arguments, command};
 use anyhow::{Context, Result, ensure};
@@ -75,11 +75,45 @@ fn read_report() -> Result<Option<Report>> {
     Ok(serde_json::from_slice::<Vec<Report>>(&json).context("cannot read Ginkgo's report")?.pop())
 }
 
+/// The functions of a package's tests that mention `RunSpecs`, if its source is at hand.
+fn likely_starters(folder: &str) -> Vec<String> {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = files.filter(|file| file.file_name().to_string_lossy().ends_with("_test.go"));
+    let source = Vec::from_iter(files.flat_map(|file| fs::read_to_string(file.path()))).join("\n");
+    let functions = source.split("\nfunc ").skip(1).filter(|function| function.contains("RunSpecs"));
+    functions.filter_map(|function| Some(function.split_once('(')?.0.to_owned())).collect()
+}
+
+/// A package's Go tests, with the specs in place of the one that starts the suite.
+///
+/// Only a dry run shows which one that is, and any other really runs in it. So the source says which to try. A suite
+/// that is missed, or whose dry run fails, stays one test with all its specs.
+pub fn list_package(program: &Program, contents: &[u8], specs_of: fn(&Program) -> Result<Listed>) -> Result<Listed> {
+    let (mut listed, likely) = (go::list(program, contents)?, likely_starters(&program.folder));
+    if listed.iter().all(|(_, choice)| *choice == Choice::GoPackage) {
+        return Ok(specs_of(program).unwrap_or(listed));
+    }
+    let is_sure = !likely.is_empty() && likely.iter().all(|name| name.starts_with("Test"));
+    let may_start = |name: &String| if is_sure { likely.contains(name) } else { name.starts_with("Test") };
+    for (nth, (name, choice)) in listed.iter().enumerate().filter(|(_, (name, _))| may_start(name)) {
+        let Choice::Go(pattern) = choice.clone() else { continue };
+        match specs_of(&go::only(program, &pattern)) {
+            Ok(specs) => {
+                let within = |(name, choice)| (name, Choice::InGoTest(pattern.clone(), Box::new(choice)));
+                listed.splice(nth..=nth, specs.into_iter().map(within));
+                break;
+            }
+            Err(why) => eprintln!("lockstep: {name} is one test: {why:#}"),
+        }
+    }
+    Ok(listed)
+}
+
 pub fn list(program: &Program) -> Result<Listed> {
     let flags = ["-ginkgo.dry-run", "-ginkgo.no-color", "-ginkgo.json-report", REPORT];
-    process::listing(&mut with_flags(program, &flags, None))?;
+    let (listed, report) = (process::listing(&mut with_flags(program, &flags, None)), read_report());
     let Report { suite_description: description, spec_reports } =
-        read_report()?.context("Ginkgo wrote no report as it listed the tests")?;
+        listed.and(report)?.context("Ginkgo wrote no report as it listed the tests")?;
     let mut tests = BTreeMap::<_, Vec<_>>::new();
     for spec in spec_reports.iter().flatten().filter(|spec| spec.leaf_node_type == "It" && spec.state != "skipped") {
         // The report does not say which of its containers is the ordered one.

@@ -10,7 +10,8 @@ use std::{
     time::Instant,
 };
 
-const PREFIXES: [&str; 3] = ["Test", "Example", "Fuzz"];
+const BENCHMARK: &str = "Benchmark";
+const PREFIXES: [&str; 4] = ["Test", "Example", "Fuzz", BENCHMARK];
 
 /// A pattern that matches just this text.
 pub fn quoted(text: &str) -> String {
@@ -72,36 +73,53 @@ fn name_in<'a>(line: &'a str, functions: &HashSet<&[u8]>) -> Option<&'a str> {
 
 pub fn list(program: &Program, contents: &[u8]) -> Result<Listed> {
     let functions = functions(contents);
-    let matching = |pattern: &str| -> Result<Vec<String>> {
+    let named = |pattern: &str, are_benchmarks: bool| -> Result<Vec<String>> {
         let flag = format!("-test.list=(?:{pattern})");
         let lines = process::listing(&mut command(program, [&*flag].into_iter().chain(arguments(program))))?;
-        Ok(lines.iter().filter_map(|line| name_in(line, &functions)).map(str::to_owned).collect())
+        let names = lines.iter().filter_map(|line| name_in(line, &functions));
+        Ok(names.filter(|name| name.starts_with(BENCHMARK) == are_benchmarks).map(str::to_owned).collect())
     };
-    let [run, skip] = ["test.run", "test.skip"].map(|flag| take_flag(arguments(program), flag).1.unwrap_or_default());
+    let [run, skip, bench] =
+        ["test.run", "test.skip", "test.bench"].map(|flag| take_flag(arguments(program), flag).1.unwrap_or_default());
     let whole = alternatives(skip).into_iter().filter(|(top, below)| !top.is_empty() && below.is_empty());
     let whole = Vec::from_iter(whole.map(|(top, _)| top));
-    let skipped = if whole.is_empty() { Vec::new() } else { matching(&whole.join("|"))? };
-    let (mut tops, mut patterns) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-    alternatives(run).into_iter().for_each(|(top, below)| tops.entry(below).or_default().push(top));
-    for (below, tops) in tops {
-        for name in matching(&tops.join("|"))?.into_iter().filter(|name| !skipped.contains(name)) {
-            patterns.entry(name.clone()).or_default().push(format!("^{name}${below}"));
+    let chosen = |pattern: &str, are_benchmarks: bool, choice: fn(String) -> Choice| -> Result<Listed> {
+        let skipped = if whole.is_empty() { Vec::new() } else { named(&whole.join("|"), are_benchmarks)? };
+        let (mut tops, mut patterns) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        alternatives(pattern).into_iter().for_each(|(top, below)| tops.entry(below).or_default().push(top));
+        for (below, tops) in tops {
+            for name in named(&tops.join("|"), are_benchmarks)?.into_iter().filter(|name| !skipped.contains(name)) {
+                patterns.entry(name.clone()).or_default().push(format!("^{name}${below}"));
+            }
         }
+        Ok(patterns.into_iter().map(|(name, patterns)| (name, choice(patterns.join("|")))).collect())
+    };
+    let mut listed = chosen(run, false, Choice::Go)?;
+    if !bench.is_empty() {
+        listed.extend(chosen(bench, true, Choice::GoBenchmark)?);
     }
-    if patterns.is_empty()
+    if listed.is_empty()
         && !program.name.is_empty()
-        && (run.is_empty() && skip.is_empty() || matching("")?.is_empty())
+        && (run.is_empty() && skip.is_empty() || named("", false)?.is_empty())
     {
-        return Ok(vec![(program.name.clone(), Choice::GoPackage)]);
+        listed.push((program.name.clone(), Choice::GoPackage));
     }
-    Ok(patterns.into_iter().map(|(name, patterns)| (name, Choice::Go(patterns.join("|")))).collect())
+    Ok(listed)
+}
+
+/// The program with this pattern for its tests, and no benchmarks.
+pub fn only(program: &Program, pattern: &str) -> Program {
+    let others = take_flag(take_flag(arguments(program), "test.run").0.into_iter(), "test.bench").0;
+    let words = [program.words[0].clone(), format!("-test.run={pattern}")];
+    Program { words: words.into_iter().chain(others.into_iter().map(str::to_owned)).collect(), ..program.clone() }
 }
 
 /// Runs it with these flags, and ends with the line that `go test` would print. Go's own lines have a mark that a test's lack.
 fn run_with(program: &Program, others: Vec<&str>) -> Result<(i32, Vec<String>)> {
     let others = others.into_iter().filter(|word| !word.trim_start_matches('-').split('=').take(1).eq(["test.v"]));
     let (mut command, began) = (command(program, ["-test.v=test2json"].into_iter().chain(others)), Instant::now());
-    let (code, lines) = process::watch(&mut command, |line| line.contains("\x16--- "))?;
+    let (code, lines) =
+        process::watch(&mut command, |line| line.contains("--- ") || line.contains("=== RUN   Benchmark"))?;
     if !program.name.is_empty() {
         println!(
             "{}\t{}\t{:.3}s",
@@ -113,14 +131,26 @@ fn run_with(program: &Program, others: Vec<&str>) -> Result<(i32, Vec<String>)> 
     Ok((code.min(1), lines))
 }
 
-pub fn run_package(program: &Program) -> Result<i32> {
-    run_with(program, arguments(program).collect()).map(|(code, _)| code)
+/// As for `go test`, only its exit code can fail it. A benchmark that passes gets no line that says so.
+pub fn run_package(program: &Program) -> Result<Ended> {
+    let (code, lines) = run_with(program, arguments(program).collect())?;
+    let has = |result: &str| lines.iter().any(|line| line.contains(&format!("\x16--- {result}: ")));
+    let has_benchmarks = take_flag(arguments(program), "test.bench").1.is_some();
+    Ended::unless_failed(code, || Ok(Ended::of(has("PASS") || has("FAIL") || has_benchmarks, has("SKIP"))))
 }
 
 pub fn run(program: &Program, name: &str, pattern: &str) -> Result<Ended> {
-    let flag = format!("-test.run={pattern}");
-    let (code, lines) = run_with(program, [vec![&*flag], take_flag(arguments(program), "test.run").0].concat())?;
+    let (code, lines) = run_with(program, arguments(&only(program, pattern)).collect())?;
     ended(code, &lines, &format!("{name} ("), false)
+}
+
+pub fn run_benchmark(program: &Program, name: &str, pattern: &str) -> Result<Ended> {
+    let (flag, no_tests) = (format!("-test.bench={pattern}"), only(program, "^$"));
+    let (code, lines) = run_with(program, [&*flag].into_iter().chain(arguments(&no_tests)).collect())?;
+    let has = |words: &str| lines.iter().any(|line| line.contains(words));
+    let code = if has("--- FAIL: ") { 1 } else { code };
+    let is_skipped = lines.iter().any(|line| line.ends_with(&format!("--- SKIP: {name}")));
+    Ended::unless_failed(code, || Ok(Ended::of(!is_skipped && has(&format!("=== RUN   {name}")), is_skipped)))
 }
 
 /// It has passed only if it names a test that has.

@@ -9,7 +9,7 @@ use crate::process::{self, arguments, command};
 use anyhow::{Context, Result, bail, ensure};
 use lockstep_suite_plan::{Choice, Plan, Program, Runner, Test, TestName};
 use memchr::memmem;
-use std::{collections::BTreeSet, env, fs, path::Path};
+use std::{collections::BTreeMap, env, fs, path::Path};
 
 /// As in Automake and Meson.
 const SKIPPED_CODE: i32 = 77;
@@ -53,26 +53,34 @@ impl<'a> Suite<'a> {
         Ok(Self { plan, programs: if plan.compiled.is_empty() { vec![own] } else { plan.compiled.clone() } })
     }
 
-    /// The first failure gives the exit code.
-    pub fn run_whole(&self) -> Result<i32> {
+    /// The first failure gives the exit code. It is skipped if its runner says that of some tests, and passes none.
+    pub fn run_whole(&self) -> Result<Ended> {
         let run = |program: &Program| match self.plan.runner.filter(|_| !self.plan.compiled.is_empty()) {
             Some(Runner::Go | Runner::Ginkgo) => go::run_package(program),
+            Some(Runner::Cargo) => cargo::run_target(program),
             None if self.plan.runner == Some(Runner::Pytest) || pytest::is_command(&program.words) => {
                 pytest::run_whole(program)
             }
-            _ => process::run(&mut command(program, arguments(program))),
+            _ => run_plainly(program),
         };
-        self.programs
-            .iter()
-            .try_fold(0, |first, program| run(program).map(|code| if first == 0 { code } else { first }))
+        let all = self.programs.iter().map(run).collect::<Result<Vec<_>>>()?;
+        let is_skipped = all.contains(&Ended::Skipped) && !all.contains(&Ended::Passed);
+        let failed = all.into_iter().find(|it| matches!(it, Ended::Failed(_)));
+        Ok(failed.unwrap_or(if is_skipped { Ended::Skipped } else { Ended::Passed }))
     }
 
     /// There is at least one, and no two have the same name.
     pub fn list(&self) -> Result<Vec<Test>> {
-        let (mut tests, mut known) = (Vec::new(), BTreeSet::new());
-        for program in &self.programs {
-            let named = |(name, choice)| Test { id: TestName { program: program.name.clone(), name }, choice };
-            tests.extend(self.list_one(program)?.into_iter().map(named).filter(|test| known.insert(test.id.clone())));
+        let (mut tests, mut known) = (Vec::new(), BTreeMap::new());
+        for (nth, program) in self.programs.iter().enumerate() {
+            for (name, choice) in self.list_one(program)? {
+                let id = TestName { program: program.name.clone(), name };
+                match known.insert(id.clone(), (nth, choice.clone())) {
+                    None => tests.push(Test { id, choice }),
+                    // One run makes the same choice for both.
+                    Some(earlier) => ensure!(earlier == (nth, choice), "two tests are named {:?}. Rename one", id.name),
+                }
+            }
         }
         ensure!(!tests.is_empty(), "the listing has no tests");
         Ok(tests)
@@ -97,8 +105,12 @@ impl<'a> Suite<'a> {
         match runner {
             Runner::Pytest => pytest::list(program),
             Runner::Cargo => cargo::list(program, &contents),
-            Runner::Go | Runner::Ginkgo if has("onsi/ginkgo/v2.RunSpecs\0") => ginkgo::list(program),
-            Runner::Go | Runner::Ginkgo if has("onsi/ginkgo.RunSpecs") => ginkgo::list_1(program),
+            Runner::Go | Runner::Ginkgo if has("onsi/ginkgo/v2.RunSpecs\0") => {
+                ginkgo::list_package(program, &contents, ginkgo::list)
+            }
+            Runner::Go | Runner::Ginkgo if has("onsi/ginkgo.RunSpecs") => {
+                ginkgo::list_package(program, &contents, ginkgo::list_1)
+            }
             Runner::Go if has("testing.(*M).Run") => go::list(program, &contents),
             Runner::Go => bail!("`{}` is neither `go test` nor a compiled test of Go", program.words[0]),
             Runner::Ginkgo => ginkgo::list(program),
@@ -106,23 +118,34 @@ impl<'a> Suite<'a> {
     }
 
     pub fn run(&self, Test { id: TestName { program, name }, choice }: &Test) -> Result<Ended> {
-        let program = self.programs.iter().find(|it| it.name == *program).context("the test's program is gone")?;
+        let mut programs = self.programs.iter().filter(|it| it.name == *program);
+        let found = programs.next().context("the test's program is gone")?;
+        ensure!(programs.next().is_none(), "two programs are named {program:?}");
+        Self::run_chosen(found, name, choice)
+    }
+
+    fn run_chosen(program: &Program, name: &str, choice: &Choice) -> Result<Ended> {
         match choice {
-            Choice::Argument => match process::run(&mut command(program, arguments(program).chain([&**name])))? {
+            Choice::Argument => match process::run(&mut command(program, arguments(program).chain([name])))? {
                 SKIPPED_CODE => Ok(Ended::Skipped),
                 code => Ended::unless_failed(code, || Ok(Ended::Passed)),
             },
-            Choice::All => {
-                Ended::unless_failed(process::run(&mut command(program, arguments(program)))?, || Ok(Ended::Passed))
-            }
+            Choice::All => run_plainly(program),
             Choice::Go(pattern) => go::run(program, name, pattern),
+            Choice::GoBenchmark(pattern) => go::run_benchmark(program, name, pattern),
+            Choice::InGoTest(pattern, inner) => Self::run_chosen(&go::only(program, pattern), name, inner),
             Choice::GoPackage => go::run_unlisted(program),
             Choice::Ginkgo { description, specs } => ginkgo::run(program, description, specs),
             Choice::Ginkgo1 => ginkgo::run_1(program, name),
-            Choice::Pytest(hash_seed) => pytest::run(program, name, *hash_seed),
+            Choice::Pytest(hash_seed) => pytest::run(program, name, *hash_seed, None),
+            Choice::PytestValues(hash_seed, place) => pytest::run(program, name, *hash_seed, Some(place.clone())),
             Choice::Cargo => cargo::run(program, name),
         }
     }
+}
+
+fn run_plainly(program: &Program) -> Result<Ended> {
+    Ended::unless_failed(process::run(&mut command(program, arguments(program)))?, || Ok(Ended::Passed))
 }
 
 /// Those of the program's file, if it is found.
