@@ -249,6 +249,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 ### Hosts that fail or leave
 
 - [A failure is written once](failures-stand.md). The leader hears of a failure before anything is collected, and no later attempt or mishap replaces it.
+- [Which runs a sick host makes void](void-runs.md). A run is void for its own miss, and closing a host for a file only keeps new work away.
 - [Waiting for a silent host, and for a leader](patience.md). A live cluster fails only on proof that its host is dead, or after a time that the user sets.
 - [Knocking at an agent's address](knocking.md). The leader asks at an agent's own address whether the agent is alive. *Partly superseded by [patience](patience.md).*
 - [Hosts that live, and are wrong, slow or stuck](sick-hosts.md). A host that lacks a file, is far too slow or has a stalled disk is closed. A run's outcome never counts as evidence.

@@ -1271,6 +1271,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [stored-episode-passes-with-its-driver-killed](stored-episode-passes-with-its-driver-killed.md) | A stored episode passes with its driver killed | store | false pass | fixed |
 | [upgrade-passes-a-queued-branch-whose-fault-never-acted](upgrade-passes-a-queued-branch-whose-fault-never-acted.md) | The upgrade passed a lone drawn branch whose fault never acted | store | false pass | fixed |
 | [upgrade-takes-a-hand-written-branch-for-drawn-and-passes-it](upgrade-takes-a-hand-written-branch-for-drawn-and-passes-it.md) | The upgrade took a written branch for a drawn one, and passed its batch | store | false pass | fixed |
+| [restore-of-a-backup-that-lacks-results-exits-0](restore-of-a-backup-that-lacks-results-exits-0.md) | A restore of a backup that lacked results exited with 0 | store | wrong answer | fixed |
 | [backup-of-a-store-that-went-back-exits-0](backup-of-a-store-that-went-back-exits-0.md) | A backup of a store that had gone back exited with 0 | store | wrong answer | fixed |
 | [collect-with-every-verdict-exits-3-after-a-restore](collect-with-every-verdict-exits-3-after-a-restore.md) | `collect` with every verdict exits with 3 after a restore | store | wrong answer | fixed |
 | [controller-on-the-full-etcd-answers-from-the-past](controller-on-the-full-etcd-answers-from-the-past.md) | A controller on a full etcd answered from the past | store | wrong answer | fixed |
@@ -1517,6 +1518,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [once-restored-farm-loses-a-hold-at-a-change-of-leader](once-restored-farm-loses-a-hold-at-a-change-of-leader.md) | A farm that was once restored loses a hold at a change of leader | moves | wrong answer | fixed |
 | [repeated-drain-forgets-its-failed-clusters](repeated-drain-forgets-its-failed-clusters.md) | A repeated drain forgot its failed clusters | moves | wrong answer | fixed |
 | [second-drained-host-of-a-failed-spread-cluster-exits-0](second-drained-host-of-a-failed-spread-cluster-exits-0.md) | The second drained host of a failed spread cluster exits with 0 | moves | wrong answer | fixed |
+| [drain-wait-drops-the-drains-deadline](drain-wait-drops-the-drains-deadline.md) | `drain --wait` dropped the drain's deadline | moves | hang | fixed |
 | [closed-connection-blocks-a-paused-clusters-move](closed-connection-blocks-a-paused-clusters-move.md) | A closed connection blocked the move of a paused cluster | moves | hang | fixed |
 | [move-to-a-stalled-disk-holds-up-its-batch](move-to-a-stalled-disk-holds-up-its-batch.md) | A move to a host whose disk had stalled held up its batch | moves | hang | fixed |
 | [rolling-drains-keep-a-trunk-booting](rolling-drains-keep-a-trunk-booting.md) | Drains that follow a trunk keep it booting | moves | hang | fixed |
@@ -1597,6 +1599,12 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [upgrade-steps-reopen-a-host-that-computes-wrongly](upgrade-steps-reopen-a-host-that-computes-wrongly.md) | The steps of an upgrade opened a host that computes wrongly | hosts | false pass | fixed |
+| [restore-reopens-a-host-that-computes-wrongly](restore-reopens-a-host-that-computes-wrongly.md) | A restore opened a host that computes wrongly | hosts | false pass | fixed |
+| [closed-ephemeral-host-reopens-after-a-silence](closed-ephemeral-host-reopens-after-a-silence.md) | A closed ephemeral host opened again after a silence | hosts | false pass | fixed |
+| [missing-program-goes-unnoticed-once-its-folder-was-listed](missing-program-goes-unnoticed-once-its-folder-was-listed.md) | A missing program went unnoticed once its folder had been listed | hosts | false pass | fixed |
+| [host-says-it-has-a-file-that-its-guests-cannot-see](host-says-it-has-a-file-that-its-guests-cannot-see.md) | A host said that it had a file that its guests could not see | hosts | wrong answer | fixed |
+| [missing-file-that-arrives-before-the-hand-in-goes-unnoticed](missing-file-that-arrives-before-the-hand-in-goes-unnoticed.md) | A missing file that arrived before the hand-in went unnoticed | hosts | wrong answer | fixed |
 | [host-that-lacks-a-helper-fails-most-of-the-queue](host-that-lacks-a-helper-fails-most-of-the-queue.md) | A host that lacked a program failed most of the queue | hosts | wrong answer | fixed |
 | [host-that-lacks-a-python-module-fails-the-queue](host-that-lacks-a-python-module-fails-the-queue.md) | A host that lacked a Python module failed most of the queue | hosts | wrong answer | fixed |
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | hosts | wrong answer | fixed |
@@ -1604,6 +1612,8 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [root-in-a-container-cannot-run-an-episode](root-in-a-container-cannot-run-an-episode.md) | Root in a container could not run an episode | hosts | wrong answer | fixed |
 | [run-counts-though-its-host-got-a-missing-file-meanwhile](run-counts-though-its-host-got-a-missing-file-meanwhile.md) | A run counted though its host got a missing file only meanwhile | hosts | wrong answer | fixed |
 | [stored-trunk-of-a-slow-host-goes-on-serving](stored-trunk-of-a-slow-host-goes-on-serving.md) | A stored trunk of a slow host went on serving | hosts | wrong answer | fixed |
+| [full-disk-leaves-episodes-in-real-time](full-disk-leaves-episodes-in-real-time.md) | A full disk left episodes in real time | hosts | hang | fixed |
+| [boot-never-leaves-a-starved-host](boot-never-leaves-a-starved-host.md) | A boot never left a starved host | hosts | hang | fixed |
 | [host-is-closed-for-good-for-a-harmless-file](host-is-closed-for-good-for-a-harmless-file.md) | A host was closed for good for a harmless file | hosts | hang | fixed |
 | [host-with-a-stalled-disk-holds-its-episode-for-ever](host-with-a-stalled-disk-holds-its-episode-for-ever.md) | A host with a stalled disk held its episode for ever | hosts | hang | fixed |
 | [run-under-a-low-limit-makes-thirty-attempts](run-under-a-low-limit-makes-thirty-attempts.md) | `run` under `ulimit -n 256` made 30 attempts | hosts | slow | fixed |
@@ -1614,6 +1624,8 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [restore-revives-sessions-that-had-signed-out](restore-revives-sessions-that-had-signed-out.md) | A restore revived sessions that had signed out | security | loss | fixed |
+| [deleted-batchs-checkpoints-stay-for-a-week](deleted-batchs-checkpoints-stay-for-a-week.md) | A deleted batch's checkpoints stayed for a week | security | loss | fixed |
 | [file-that-git-ignores-is-sent-and-stored](file-that-git-ignores-is-sent-and-stored.md) | A file that git ignores was sent and stored | security | loss | fixed |
 | [variable-of-a-compose-service-runs-a-command-outside](variable-of-a-compose-service-runs-a-command-outside.md) | A member's variable ran a command on the user's machine | security | loss | fixed |
 | [replay-of-an-edited-file-reads-the-callers-files](replay-of-an-edited-file-reads-the-callers-files.md) | An edited folder of results read the files of whoever replayed it | security | loss | fixed |
@@ -1640,6 +1652,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [token-goes-to-a-proxy-in-the-clear](token-goes-to-a-proxy-in-the-clear.md) | With `LOCKSTEP_TRUST=system`, a local farm's token went to the HTTP proxy in the clear | security | loss | fixed |
 | [up-accepts-a-short-token](up-accepts-a-short-token.md) | `up` served other machines under a token of one letter | security | loss | fixed |
 | [upload-makes-an-agent-write-outside-its-folder](upload-makes-an-agent-write-outside-its-folder.md) | An upload made an agent write outside its folder | security | loss | fixed |
+| [token-revoke-gives-up-when-the-leader-fails](token-revoke-gives-up-when-the-leader-fails.md) | `token revoke` gave up when the leader failed | security | wrong answer | fixed |
 | [operators-batch-for-a-team-is-called-damaged](operators-batch-for-a-team-is-called-damaged.md) | The operator's batch for a team was called damaged | security | wrong answer | fixed |
 | [restore-of-an-up-that-started-anew-refuses-every-teams-token](restore-of-an-up-that-started-anew-refuses-every-teams-token.md) | A restore of an `up` that had started anew refused every team's token | security | wrong answer | fixed |
 | [restored-up-refuses-every-teams-token](restored-up-refuses-every-teams-token.md) | A restored `up` refused every team's token | security | wrong answer | fixed |
@@ -1654,6 +1667,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [search-with-many-mutes-stalls-the-leader](search-with-many-mutes-stalls-the-leader.md) | A search with many mutes stalled the leader | security | slow | fixed |
 | [sparse-upload-takes-all-an-agents-memory](sparse-upload-takes-all-an-agents-memory.md) | A sparse upload took all an agent's memory | security | slow | fixed |
 | [stalled-downloads-exhaust-a-controllers-memory](stalled-downloads-exhaust-a-controllers-memory.md) | One team's stalled downloads could exhaust a controller's memory | security | slow | fixed |
+| [closed-hosts-reason-names-another-teams-run](closed-hosts-reason-names-another-teams-run.md) | A closed host's reason named another team's run | security | lesser | fixed |
 | [revoked-token-ends-a-stream-with-no-cause](revoked-token-ends-a-stream-with-no-cause.md) | A revoked token ended `exec` and `logs --follow` with an error of TLS | security | lesser | fixed |
 | [signed-put-has-no-signed-length](signed-put-has-no-signed-length.md) | A signed PUT has no signed length | security | lesser | not a bug |
 | [start-is-refused-for-its-own-lost-try](start-is-refused-for-its-own-lost-try.md) | A `start` was refused for the room that its own lost try took | security | lesser | fixed |

@@ -107,7 +107,7 @@ impl Command {
             }
             Self::Token(TokenCommand::Revoke { id, farm }) => {
                 let id = team::id_in(&id)?;
-                print_tokens(printer, &[farm.client()?.revoke_token(&id).await?])
+                print_tokens(printer, farm.client()?.revoke_token(&id).await?.as_slice())
             }
             Self::Teams { team: None, farm, .. } => print_teams(printer, &farm.client()?.teams().await?),
             Self::Teams { team: Some(team), share, farm } => {

@@ -120,8 +120,8 @@ fn finish(work: impl Future<Output = lockstep_api::Result<Summary>>) -> Result<S
 /// No restore can know that the store had the farm's last changes, so each says this.
 fn report_restore(printer: Printer, summary: Summary) -> Result<Exit> {
     printer.notice(
-        "if the store was lost or rolled back, tokens that were revoked in the lost time may work again, and so may \
-         sessions that signed out of the page. Check `lockstep token list`, and revoke such tokens again",
+        "everybody has been signed out of the page. If the store was lost or rolled back, tokens that were revoked in \
+         the lost time may work again. Check `lockstep token list`, and revoke such tokens again",
     );
     report(printer, "Restored", summary)
 }

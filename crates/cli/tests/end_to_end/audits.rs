@@ -77,3 +77,22 @@ fn a_run_that_no_host_repeats_closes_none_and_gets_a_notice() {
     assert!(notice.contains("computed something else than 2 other hosts that replayed this run"), "{notice}");
     assert_eq!(nodes.metric(0, "lockstep_hosts{state=\"up\"}"), 3.0);
 }
+
+#[test]
+fn a_host_that_miscomputes_stays_closed_through_a_drain_and_a_restore() {
+    let nodes = Nodes::new(1);
+    let _farm = farm(&nodes);
+    nodes.lockstep(&["backup", "--data", "data", "backup"]).exits(0);
+    nodes.write("a.miscomputes", "");
+    let state = || nodes.host("a").unwrap()["state"].clone();
+    run_until(&nodes, "sick", &episode("sleep 1; test $MISCOMPUTES = 1"), || state() == "closed");
+    ["--wait", "--undo"].iter().for_each(|flag| drop(nodes.lockstep(&["drain", "a", flag]).ok()));
+    assert_ne!(state(), "up");
+
+    nodes.lockstep(&["restore", "--data", "data", "backup"]).exits(0);
+    eventually("the backup's state is served", || {
+        nodes.lockstep(&["batches", "--json"]).stdout.is_empty().then_some(())
+    });
+    let is_heard = |state: &Value| *state == "up" || *state == "closed";
+    assert_eq!(eventually("it has joined", || Some(nodes.host("a")?["state"].clone()).filter(is_heard)), "closed");
+}

@@ -96,3 +96,29 @@ fn the_next_attempt_goes_on_from_a_checkpoint_as_the_lost_one_would_have() {
     assert_eq!(report["faults"], nodes.report("whole")["faults"]);
     assert_eq!(replay(&nodes, "out/batch", &["--until", "19s"])["digest"], report["digest"]);
 }
+
+#[test]
+fn a_batchs_checkpoints_are_deleted_with_it_and_no_others() {
+    let nodes = Nodes::new(1);
+    let _farm = (nodes.controller(0, &["--data", "data"]), agent(&nodes, "a"));
+    let stored = || {
+        let files = nodes.path("data/objects/v1/snapshots").read_dir().into_iter().flatten();
+        std::collections::BTreeSet::from_iter(files.map(|file| file.unwrap().path()))
+    };
+    let [of_kept, of_deleted] = ["kept", "deleted"].map(|batch| {
+        let before = stored();
+        nodes.submit(batch, &episode(9999, ""), &["--fresh"]);
+        let is_logged =
+            |id: &str| nodes.read("a.log").lines().any(|it| it.contains("checkpoint is stored") && it.contains(id));
+        let running = || nodes.lockstep(&["status", "--json"]).json_lines().into_iter().find(|it| it["batch"] == batch);
+        eventually("it has a checkpoint", || is_logged(running()?["id"].as_str()?).then_some(()));
+        nodes.lockstep(&["cancel", batch]).ok();
+        nodes.await_host("a", "clusters", 0);
+        &stored() - &before
+    });
+    nodes.lockstep(&["cancel", "deleted", "--delete"]).ok();
+    eventually("they have gone", || {
+        (!of_deleted.is_subset(&stored()) && stored().len() <= of_kept.len() + 1).then_some(())
+    });
+    assert!(!stored().is_disjoint(&of_kept));
+}

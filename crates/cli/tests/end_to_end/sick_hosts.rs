@@ -218,3 +218,57 @@ fn a_run_that_has_moved_is_still_judged_by_the_module_that_it_missed() {
     let kept = nodes.collect("moved", 0)[0]["retries"][0].to_string();
     assert!(kept.contains(&format!("it began on a host that {NO_MODULE}")), "{kept}");
 }
+
+#[test]
+fn a_miss_counts_though_its_folder_was_listed_or_has_had_many_others() {
+    for before in ["ls /usr/src", "for n in $(seq 70); do test ! -e /usr/src/optional-$n; done"] {
+        let nodes = Nodes::new(1);
+        let _farm = farm(&nodes);
+        nodes.submit("late", &CALLS_HELPER.replace("/usr/src/helper;", &format!("{before}; /usr/src/helper;")), &[]);
+        let reports = nodes.collect("late", 0);
+        assert_all_passed_elsewhere(&reports);
+        assert!(reports[0]["retries"][0].as_str().unwrap().contains(LACK), "{reports:?}");
+    }
+}
+
+#[test]
+fn a_file_that_a_run_has_removed_is_no_miss() {
+    let nodes = Nodes::new(1);
+    let controller = nodes.controller(0, &["--data", "data"]);
+    let _farm = (["a", "b", "c"].map(|name| agent(&nodes, name, true)), controller);
+    nodes.submit(
+        "removes",
+        &CALLS_HELPER.replace("/usr/src/helper;", "rm /usr/src/helper; test ! -e /usr/src/helper;"),
+        &[],
+    );
+    assert_eq!(nodes.collect("removes", 0)[0]["attempts"], 1);
+}
+
+#[test]
+fn a_run_that_missed_a_program_does_not_count_though_its_host_gets_that_before_the_hand_in() {
+    let mut nodes = Nodes::new(1);
+    nodes.set_env("LOCKSTEP_MOVE_STEPS", "steps");
+    nodes.write("steps/output", "");
+    let _farm = farm(&nodes);
+    // Output that is too large for the link is handed in by itself.
+    let script = "head -c 1M /dev/urandom; /usr/src/helper;";
+    nodes.submit("early", &CALLS_HELPER.replace("/usr/src/helper;", script), &[]);
+    eventually("it has ended", || (!nodes.read("steps/output").is_empty()).then_some(()));
+    nodes.shell("cp /bin/true a-src/helper; rm steps/output");
+    let report = nodes.collect("early", 0).remove(0);
+    assert!(report["retries"][0].as_str().unwrap().contains("lacked /usr/src/helper, which all hosts have now"));
+}
+
+#[test]
+fn a_run_that_never_looked_for_what_its_host_is_closed_for_goes_on_there_and_counts() {
+    let nodes = Nodes::new(1);
+    let _farm = farm(&nodes);
+    nodes.submit("own", &waits_after("false"), &[]);
+    let id = await_miss(&nodes);
+    ["b", "c"].iter().for_each(|host| drop(nodes.lockstep(&["drain", host]).ok()));
+    nodes.submit("other", CALLS_HELPER, &[]);
+    nodes.await_host("a", "closed_because", LACK);
+    nodes.lockstep(&["exec", &id, "m", "--", "touch", "/go"]);
+    let report = nodes.collect("own", 1).remove(0);
+    assert!(report["attempts"] == 1 && report["outcome"] == "fail" && report["hosts"]["m"] == "a", "{report}");
+}

@@ -28,6 +28,39 @@ fn a_run_leaves_a_starved_host_for_an_idle_core_and_stays_the_same_run() {
 }
 
 #[test]
+fn a_boot_that_cannot_move_starts_again_on_an_idle_core() {
+    let nodes = Nodes::new(1);
+    let controller = nodes.controller(0, &["--data", "data"]);
+    let _farm = (nodes.machine("a", 1), nodes.machine("b", 1), controller);
+    nodes.write("a.starves", "");
+    nodes.submit("long", &format!("fork_at = '2000d'\n{DRAWS}[[branch]]\nname = 'only'\n"), &[]);
+    nodes.await_host("a", "clusters", 1);
+    nodes.await_host("b", "clusters", 1);
+    nodes.await_host("a", "clusters", 0);
+    assert_eq!(nodes.metric(0, "lockstep_retries_total"), 0.0);
+}
+
+#[test]
+fn a_run_leaves_a_full_disk_and_stays_the_same_run() {
+    let nodes = Nodes::new(1);
+    let (_controller, small) = (nodes.controller(0, &["--data", "data"]), nodes.agent_on_a_small_disk());
+    nodes.submit("long", DRAWS, &[]);
+    let on = |host: &str| {
+        let is_there = |it: &Value| it["members"]["m"]["host"] == host && it["state"] == "running";
+        Some(nodes.lockstep(&["status", "--json"]).json_lines().into_iter().find(is_there)?["id"].as_str()?.to_owned())
+    };
+    let id = eventually("it runs", || on("small"));
+    eventually("it has drawn", || nodes.lockstep(&["logs", &id]).stdout.contains("drew").then_some(()));
+    let _large = nodes.agent("large", 1);
+    let filler = format!("/proc/{}/cwd/small/filler", small.0.id());
+    let moved = eventually("it has moved", || {
+        nodes.shell(&format!("cat /dev/zero >> {filler} 2> /dev/null || true"));
+        on("large")
+    });
+    assert_eq!(moved, id);
+}
+
+#[test]
 fn a_starved_host_is_named_and_gets_only_the_work_that_no_other_can_take() {
     let nodes = Nodes::new(1);
     let controller = nodes.controller(0, &["--data", "data"]);

@@ -64,6 +64,9 @@ pub struct StoredTrunk {
     pub left: Option<u32>,
     booted_s: u64,
     used_s: u64,
+    /// A checkpoint goes with the batch that was submitted at this date.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    batch_stamp: Option<u64>,
 }
 
 /// The answer to each is the base runs that it concerns, as they are afterwards. None means no.
@@ -77,6 +80,11 @@ pub enum Request {
     Offer {
         label: Label,
         age: Duration,
+    },
+    /// The same for a checkpoint of this run. A leader refuses that of a batch that has been deleted.
+    OfferCheckpoint {
+        label: Label,
+        run: ClusterId,
     },
     /// `left` counts only for its boot's first.
     Finish {
@@ -181,12 +189,20 @@ impl Catalog {
                 };
                 let is_wanted = current.filter(is_alike).count() < label.past.map_or(MAX_ALIKE, |_| 1);
                 let booted_s = now_s.saturating_sub(age.as_secs());
-                let new = StoredTrunk { label, snapshot: Snapshot::Writing, left: None, booted_s, used_s: now_s };
+                let new = StoredTrunk {
+                    label,
+                    snapshot: Snapshot::Writing,
+                    left: None,
+                    booted_s,
+                    used_s: now_s,
+                    batch_stamp: None,
+                };
                 if is_wanted && self.get(label.id).is_none() {
                     self.0.push(new);
                 }
                 Vec::from_iter(self.get(label.id).copied())
             }
+            Request::OfferCheckpoint { label, .. } => self.answer(Request::Offer { label, age: Duration::ZERO }, now_s),
             Request::Finish { id, bytes, left } => {
                 let boot = self.get(id).map(|trunk| trunk.label.boot);
                 let left = current.find_map(|it| it.left.filter(|_| Some(it.label.boot) == boot)).or(Some(left));
@@ -206,6 +222,21 @@ impl Catalog {
                 (trunk.label.boot == boot).then_some(StoredTrunk { snapshot: Snapshot::Gone, left: None, ..*trunk })
             }),
         }
+    }
+
+    pub fn tie_to_batch(&mut self, id: ClusterId, stamp: u64) {
+        self.0.iter_mut().filter(|trunk| trunk.label.id == id).for_each(|trunk| trunk.batch_stamp = Some(stamp));
+    }
+
+    /// Drops and names the checkpoints whose batches have gone.
+    pub fn drop_orphans(&mut self, has_batch: impl Fn(u64) -> bool) -> Vec<ClusterId> {
+        let is_orphan = |trunk: &mut StoredTrunk| trunk.batch_stamp.is_some_and(|stamp| !has_batch(stamp));
+        self.0.extract_if(.., is_orphan).map(|trunk| trunk.label.id).collect()
+    }
+
+    /// Whether any goes with a batch.
+    pub fn has_ties(&self) -> bool {
+        self.0.iter().any(|trunk| trunk.batch_stamp.is_some())
     }
 
     fn change(&mut self, now_s: u64, change: impl Fn(&StoredTrunk) -> Option<StoredTrunk>) -> Vec<StoredTrunk> {

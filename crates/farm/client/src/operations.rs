@@ -23,15 +23,15 @@ const JOINING_PATIENCE: Duration = Duration::from_secs(90);
 
 /// A try whose reply was lost may have been obeyed, which changes what the next is told.
 #[derive(Default)]
-struct Tries(AtomicU32);
+pub(crate) struct Tries(AtomicU32);
 
 impl Tries {
-    fn count<T>(&self, attempt: T) -> T {
+    pub(crate) fn count<T>(&self, attempt: T) -> T {
         self.0.fetch_add(1, Relaxed);
         attempt
     }
 
-    fn are_several(&self) -> bool {
+    pub(crate) fn are_several(&self) -> bool {
         self.0.load(Relaxed) > 1
     }
 }

@@ -1,8 +1,8 @@
 //! Teams and their tokens.
 
-use super::{Client, json};
+use super::{Client, json, operations::Tries};
 use lockstep_api::{
-    Result,
+    ErrorKind, Result,
     team::{Grant, NewToken, Share, Team, TeamStatus, Token},
 };
 use reqwest::Method;
@@ -27,9 +27,13 @@ impl Client {
         self.get(&["tokens"]).await
     }
 
-    pub async fn revoke_token(&self, id: &str) -> Result<Token> {
-        self.await_leader().await?;
-        json(self.send(|| self.request(Method::DELETE, &["tokens", id])).await?).await
+    /// It gives nothing if the answer that had the token was lost.
+    pub async fn revoke_token(&self, id: &str) -> Result<Option<Token>> {
+        let (request, tries) = (|| self.request(Method::DELETE, &["tokens", id]), Tries::default());
+        match self.patiently(|| tries.count(async { json(self.send(request).await?).await })).await {
+            Err(error) if tries.are_several() && error.kind == ErrorKind::NotFound => Ok(None),
+            revoked => revoked.map(Some),
+        }
     }
 
     pub async fn teams(&self) -> Result<Vec<TeamStatus>> {

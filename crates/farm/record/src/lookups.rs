@@ -10,9 +10,9 @@ const PATH_BYTES: usize = 32;
 /// By absolute path. The leader asks other hosts for those that the run lacked before its verdict counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lookups {
-    /// Its host did not have them.
+    /// It looked for them in vain, whatever its host has now.
     pub absent: Vec<String>,
-    /// Its host has them now. It got them too late, or hid them since the run or its base run began on a host that had not.
+    /// Its host hid them, since the run or its base run began on a host that had not.
     pub hidden: Vec<String>,
     /// Its host has these modules, and left them out of a listing to match that of the host where the run or its base
     /// run began.
@@ -24,6 +24,9 @@ pub struct Lookups {
     listed: Vec<u32>,
     /// The hashes of the rest.
     found: Vec<u32>,
+    /// It lacked more paths than these lists hold.
+    #[serde(default)]
+    pub is_cut: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,7 +76,8 @@ impl Lookups {
             // Python writes these as it runs, so hosts that were set up alike differ in them.
             let Some(path) = str::from_utf8(path).ok().filter(|path| !path.contains("/__pycache__")) else { continue };
             bytes += path.len() + PATH_BYTES;
-            if bytes <= MOST_BYTES {
+            all.is_cut = bytes > MOST_BYTES;
+            if !all.is_cut {
                 let list = match lookup {
                     Lookup::Hidden => &mut all.hidden,
                     Lookup::Unlisted => &mut all.unlisted,

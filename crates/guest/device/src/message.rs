@@ -347,6 +347,11 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         path: &'a [u8],
     },
+    /// A program looked for this path there, and the kernel knew from a listing that it is absent.
+    BaseMissed {
+        #[serde(serialize_with = "whole")]
+        path: &'a [u8],
+    },
     /// The kernel searched this file of its base, or else of its `files`, for telltales.
     Scanned {
         file: FileId,

@@ -163,6 +163,14 @@ impl BaseView {
         Ok(self.tree.status(path)?.map(look))
     }
 
+    /// Whether a guest finds anything at a path. An agent that is root sees more than its guests, which run as nobody.
+    pub fn shows(&self, path: &Path) -> io::Result<bool> {
+        let is_open =
+            |folder| self.tree.status(folder).is_ok_and(|it| it.is_some_and(|it| it.mode() & Mode::XOTH.bits() != 0));
+        let mut folders = path.ancestors().skip(1).filter(|folder| folder.parent().is_some());
+        Ok(self.tree.status(path)?.is_some() && (!lockstep_sandbox::is_root() || folders.all(is_open)))
+    }
+
     pub fn read_carried(&self, path: &Path) -> Option<Vec<u8>> {
         self.tree.read_carried(path).ok().flatten()
     }

@@ -14,8 +14,12 @@ use crate::{
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{ErrorKind, FarmId, Result};
 use lockstep_state::{Records, State, read_intact, unseal};
+use lockstep_store::Place;
 use parking_lot::Mutex;
-use std::{collections::HashSet, sync::OnceLock};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::OnceLock,
+};
 
 /// A file takes whole blocks of a disk.
 const BLOCK_BYTES: u64 = 4096;
@@ -132,6 +136,9 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
     let (kept, damaged): (Vec<_>, Vec<_>) = kept.into_iter().partition(|object| object.is_intact);
     check_room(objects, &kept, serde_json::to_vec(&state)?.len()).await?;
 
+    let whole = from.only(|name| listed.contains_key(name)).await?;
+    let lacked = farm::lacking(&state.records, &whole, &listed).await?.places;
+
     farm::drop_drain_deadlines(&mut state.records)?;
     let farm = state.farm;
     let fence = Fence::raise(objects, Some((&state, &stalls)), async |found| vet(objects, farm, found).await).await?;
@@ -159,10 +166,29 @@ pub async fn restore(objects: &Objects, from: &Objects) -> Result<Summary> {
             lost.push(format!("{name} was damaged before it was backed up"));
         }
     }
+    if !lacked.is_empty() {
+        lost.extend(still_lacking(objects, &state, listed.clone(), lacked).await?);
+    }
     let summary = Summary { replaced_another: fence.found.farm != farm, ..Summary::of(&state, kept.len(), lost) };
     fence.replace(state).await?;
     objects.delete_twins_before(epoch).await.unwrap_or_else(leave_twins);
     Ok(summary)
+}
+
+/// What a restored store does not have either, of all that its backup lacked in these places.
+async fn still_lacking(
+    objects: &Objects,
+    state: &State,
+    mut digests: BTreeMap<String, String>,
+    places: BTreeSet<Place>,
+) -> Result<BTreeSet<String>> {
+    for place in places.iter().filter(|place| matches!(place, Place::File(_))) {
+        for name in objects.names_in(place).await? {
+            let there = objects.pass_through(&name, None).await.ok().flatten();
+            digests.extend(there.map(|there| (name, there.digest)));
+        }
+    }
+    Ok(farm::lacking(&state.records, objects, &digests).await?.lines)
 }
 
 fn leave_twins(error: lockstep_api::Error) {

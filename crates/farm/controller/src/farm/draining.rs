@@ -262,6 +262,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_drain_that_is_asked_for_again_keeps_its_deadline() {
+        let work = async |leader: &Arc<Leader>| {
+            let _agent = FakeAgent::join(leader, HOST);
+            [(true, Some(5000)), (true, None), (true, Some(9000)), (false, None), (true, None)].map(
+                |(drain, deadline_ms)| {
+                    Hosts::of(leader).set_drain(HOST, DrainRequest { drain, deadline_ms }).unwrap();
+                    leader.farm().hosts[HOST].record.drain.deadline_ms
+                },
+            )
+        };
+        let deadlines = Stores::new().term(usize::MAX, work).await.unwrap();
+        assert_eq!(deadlines, [Some(5000), Some(5000), Some(9000), None, None]);
+    }
+
+    #[tokio::test]
     async fn a_spread_cluster_that_fails_at_a_deadline_counts_on_each_of_its_drained_hosts() {
         let work = async |leader: &Arc<Leader>| {
             let (id, names) = (ClusterId::random(), ["a", "b", "undrained"]);

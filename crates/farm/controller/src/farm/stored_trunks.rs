@@ -4,7 +4,7 @@
 use super::{date, leader::Leader};
 use crate::store::Write;
 use lockstep_api::{
-    ClusterId, Object, Result,
+    ClusterId, ErrorKind, Object, Result,
     catalog::{Caps, Catalog, Request, StoredTrunk},
 };
 use std::{
@@ -32,9 +32,17 @@ impl Leader {
 
     /// A change is answered once it is durable, so that no later leader gives the same branches out again.
     pub async fn ask_catalog(&self, request: Request) -> Result<Vec<StoredTrunk>> {
+        let tie = match request {
+            Request::OfferCheckpoint { label, run } => match self.batch_stamp_of(run).await? {
+                Some(stamp) => Some((label.id, stamp)),
+                None => return Ok(Vec::new()),
+            },
+            _ => None,
+        };
         let answer = {
             let catalog = &mut *self.catalog.lock();
             let answer = catalog.answer(request, date().as_secs());
+            tie.into_iter().for_each(|(id, stamp)| catalog.tie_to_batch(id, stamp));
             if let Request::List { .. } = request {
                 return Ok(answer);
             }
@@ -45,6 +53,32 @@ impl Leader {
         self.farm().warmth.stock.hear(&answer, Instant::now());
         self.replan.notify_one();
         self.journal.durable().await.map(|()| answer)
+    }
+
+    /// The run may have ended while its checkpoint was written.
+    async fn batch_stamp_of(&self, run: ClusterId) -> Result<Option<u64>> {
+        let running = {
+            let farm = self.farm();
+            farm.clusters.get(&run).map(|it| Some(farm.batches.get(it.batch()?)?.record.submitted_at_ns))
+        };
+        match running {
+            Some(stamp) => Ok(stamp),
+            None => match self.objects().belonging(run).await {
+                Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+                belonging => Ok(belonging?.batch_stamp),
+            },
+        }
+    }
+
+    /// A checkpoint has all that its run had in memory, secrets too. The farm's lock comes first.
+    fn drop_deleted_batches_checkpoints(&self) {
+        let (farm, catalog) = (self.farm(), &mut *self.catalog.lock());
+        if catalog.has_ties() {
+            let kept = farm.batches.values().filter(|batch| !batch.record.removed);
+            let stamps = HashSet::<_>::from_iter(kept.map(|batch| batch.record.submitted_at_ns));
+            let dropped = catalog.drop_orphans(|stamp| stamps.contains(&stamp));
+            self.write_trunks(catalog, dropped.into_iter());
+        }
     }
 
     /// Tells placing of all that has left the catalog. The farm's lock comes first.
@@ -86,6 +120,7 @@ impl Leader {
         loop {
             tokio::time::sleep(TRIM_GAP).await;
             let now = tokio::time::Instant::now();
+            self.drop_deleted_batches_checkpoints();
             let before = std::mem::replace(&mut listed, self.trim_trunks());
             self.take_stock();
             // A snapshot may have come and gone since the last look.

@@ -5,7 +5,7 @@ use crate::store::Write;
 use lockstep_api::{ClusterId, Result, moving::Recorded};
 use lockstep_state::{Records, State};
 
-/// Gives a backup's state the hosts, and the places and clocks of its clients' clusters, of which the store's are later.
+/// Gives a backup's state the hosts, their flaws, and the places and clocks of its clients' clusters, of which the store's are later.
 pub fn keep_whereabouts(state: &mut State, found: &State) -> Result<()> {
     found.records.names(HOST_FOLDER).for_each(|name| state.take_if_later(host_key(name), found));
     for (id, cluster) in state.records.all::<ClusterRecord>(CLUSTER_FOLDER)? {
@@ -13,7 +13,7 @@ pub fn keep_whereabouts(state: &mut State, found: &State) -> Result<()> {
             state.take_if_later(format!("{CLUSTER_FOLDER}{id}"), found);
         }
     }
-    Ok(())
+    super::health::keep_findings(&mut state.records, &found.records)
 }
 
 /// Where a state has a cluster, if that is on hosts.

@@ -27,8 +27,8 @@ pub use fault_lines::FaultLines;
 pub use inbox::is_frozen;
 pub use init::{heir_of_init, init_requests, signal_init};
 pub use outbox::{
-    astray, base_opened, base_seen, base_used, give_up_verdict, missing_file, not_replayable, notice, panicked, relay,
-    scanned, send, send_core, send_packet, trace, unsupported,
+    astray, base_missed, base_opened, base_seen, base_used, give_up_verdict, missing_file, not_replayable, notice,
+    panicked, relay, scanned, send, send_core, send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
 pub use requests::{

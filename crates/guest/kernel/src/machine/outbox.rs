@@ -179,6 +179,11 @@ pub fn base_seen(path: &[u8], look: Option<Look>, inode: u64) {
     send(&FromGuest::BaseSeen { look, inode, path });
 }
 
+/// Says that a program has looked in vain for this path there, though the kernel did not.
+pub fn base_missed(path: &[u8]) {
+    send(&FromGuest::BaseMissed { path });
+}
+
 /// Says which telltales the kernel found in a file, and ends the turn, so that the agent can spare others the search.
 pub fn scanned(file: &BaseFile, found: lockstep_elf::telltale::Findings) {
     let (is_in_base, path) = (file.layer == Layer::Base, file.path.to_bytes());

@@ -53,7 +53,7 @@ impl Node {
             Request::LookFor(paths) => async move {
                 let look = move || {
                     let base = node.host.0.digests.view()?;
-                    Ok(paths.iter().map(|path| Some(base.look(path.as_ref()).ok()?.is_some())).collect())
+                    Ok(paths.iter().map(|path| base.shows(path.as_ref()).ok()).collect())
                 };
                 tokio::task::spawn_blocking(look).await?.map(Answer::Found)
             }

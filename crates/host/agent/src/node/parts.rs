@@ -378,11 +378,16 @@ impl Node {
                 }
             }
         };
-        let state = &mut *self.state.lock();
+        let mut state = self.state.lock();
         for (stay, part) in stays.into_iter().zip(parts) {
             let (id, turn) = (stay.id, lineage.turn);
             state.parts.insert(id, Held { is_copy: true, turn, ..Held::new(stay, lineage.clone()) });
-            self.adopt(state, id, part);
+            self.adopt(&mut state, id, part);
+        }
+        drop(state);
+        if lineage.steered {
+            // A drain may come at once, and goes by their sizes.
+            self.report_load();
         }
         Ok(())
     }

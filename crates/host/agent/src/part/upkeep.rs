@@ -67,7 +67,7 @@ impl Upkeep {
         }
     }
 
-    fn update_gauges(&self, books: &Books, turns: &Turns) {
+    pub fn update_gauges(&self, books: &Books, turns: &Turns) {
         let (gauges, position) = (&self.mailbox.gauges, books.barrier.position());
         gauges.clock_ns.store(position.now_ns, Ordering::Relaxed);
         gauges.warps.store(position.seq, Ordering::Relaxed);

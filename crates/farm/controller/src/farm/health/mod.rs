@@ -7,11 +7,12 @@ mod survey;
 use super::{
     date,
     leader::Leader,
-    state::{Cluster, Farm, Flaw, Health, Host, Loss, Origin, Peer, Recording, recording_key},
+    state::{Cluster, Farm, Finding, Health, Host, Loss, Origin, Peer, Recording, recording_key},
 };
 use crate::{source::Slot, store::Write};
 use itertools::Itertools;
 use lockstep_api::{Cause, ClusterId, Result};
+use lockstep_state::Records;
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
@@ -28,8 +29,39 @@ fn is_replay(cluster: &Cluster) -> bool {
     cluster.episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none())
 }
 
+/// Which clusters go on beside those that are given up. Each is judged by its own lookups as it ends.
+#[derive(Clone, Copy)]
+enum Spared {
+    None,
+    Failed,
+    /// Only base runs are given up, so that their branches can start elsewhere.
+    AllButBoots,
+}
+
+impl Spared {
+    fn covers(self, cluster: &Cluster) -> bool {
+        match self {
+            Self::None => false,
+            Self::Failed => cluster.failure.is_some(),
+            Self::AllButBoots => cluster.failure.is_some() || cluster.cut_off.is_some() || !cluster.is_trunk(),
+        }
+    }
+}
+
 fn loss(reason: String) -> Loss {
     Loss { of_sick_host: true, ..Loss::new(Cause::LostHost, reason) }
+}
+
+/// Gives a backup's records what has been found out about hosts since.
+pub(super) fn keep_findings(records: &mut Records, found: &Records) -> Result<()> {
+    let latest_s = |findings: &[Finding]| findings.iter().map(|finding| finding.at_s).max();
+    for (name, findings) in found.all::<Vec<Finding>>(FOLDER)? {
+        let key = format!("{FOLDER}{name}");
+        if latest_s(&findings) > latest_s(&records.get::<Vec<_>>(&key)?.unwrap_or_default()) {
+            records.apply([Write::put(key, &findings)]);
+        }
+    }
+    Ok(())
 }
 
 impl Leader {
@@ -102,11 +134,13 @@ impl Leader {
                 Some(why) => {
                     tracing::warn!(host = name, why, "host closed");
                     self.controller.metrics.hosts_closed.inc();
+                    let sways_all = findings.last().is_some_and(|finding| finding.flaw.sways_every_run());
                     // A stored base run says which files it saw, but not which host computed and timed it.
-                    if findings.last().is_some_and(|finding| !matches!(finding.flaw, Flaw::Lacks(_))) {
+                    if sways_all {
                         self.distrust_stored_trunks();
                     }
-                    self.clear_host(farm, &name, &format!("host {name} {why}"));
+                    let spared = if sways_all { Spared::None } else { Spared::AllButBoots };
+                    self.clear_host(farm, &name, &format!("host {name} {why}"), spared);
                 }
                 None => tracing::info!(host = name, "host opened again"),
             }
@@ -115,12 +149,14 @@ impl Leader {
     }
 
     /// Clients' clusters stay, since they cannot run again.
-    fn clear_host(self: &Arc<Self>, farm: &mut Farm, name: &str, reason: &str) {
+    fn clear_host(self: &Arc<Self>, farm: &mut Farm, name: &str, reason: &str, spared: Spared) {
         for id in farm.clusters_on(name) {
-            let Some(cluster) = farm.clusters.get(&id).filter(|it| !is_replay(it)) else { continue };
+            let Some(cluster) = farm.clusters.get(&id).filter(|it| !is_replay(it) && !spared.covers(it)) else {
+                continue;
+            };
             let Origin::Batch { batch, slot } = cluster.origin.clone() else { continue };
             if cluster.is_trunk() && cluster.horizon_ns.is_none() {
-                self.give_up_trunk(farm, &batch, slot, &format!("its trunk ran on {reason}"));
+                self.give_up_trunk(farm, &batch, slot, &format!("its trunk ran on {reason}"), spared);
             } else {
                 self.give_up_attempt(farm, id, reason);
             }
@@ -129,19 +165,15 @@ impl Leader {
 
     /// One that is closing is judged as it ends.
     fn give_up_attempt(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, reason: &str) {
-        let only_lacks =
-            |host: &String| farm.health.why_closed(host).is_some_and(|it| matches!(it.flaw, Flaw::Lacks(_)));
-        // Whether it missed that file is judged as it ends.
-        let is_spared = |it: &Cluster| it.failure.is_some() && it.hosts().iter().any(only_lacks);
-        match farm.clusters.get(&id).filter(|cluster| !cluster.life.is_closing() && !is_spared(cluster)) {
+        match farm.clusters.get(&id).filter(|cluster| !cluster.life.is_closing()) {
             Some(cluster) if cluster.is_trunk() && cluster.cut_off.is_none() => self.discard(farm, id, Vec::new()),
             Some(_) => self.fail(farm, id, loss(reason.to_owned())),
             None => {}
         }
     }
 
-    /// Has a base run boot again, and gives up all that has grown from it on any host.
-    fn give_up_trunk(self: &Arc<Self>, farm: &mut Farm, batch: &str, slot: Slot, reason: &str) {
+    /// Has a base run boot again, and gives up what has grown from it on any host.
+    fn give_up_trunk(self: &Arc<Self>, farm: &mut Farm, batch: &str, slot: Slot, reason: &str, spared: Spared) {
         let Some(open) = farm.queue_mut(batch).and_then(|queue| queue.open_mut(slot)) else { return };
         (open.recorded, open.refused) = Default::default();
         if std::mem::replace(&mut open.recording, Recording::None) != Recording::None {
@@ -149,7 +181,9 @@ impl Leader {
         }
         farm.agenda.add_job(batch, slot.root());
         let is_kin = |it: &Cluster| matches!(it.origin, Origin::Batch { slot: its, .. } if its.root() == slot.root());
-        for id in Vec::from_iter(farm.clusters.of(batch).filter(|(_, it)| is_kin(it)).map(|(id, _)| id)) {
+        for id in
+            Vec::from_iter(farm.clusters.of(batch).filter(|(_, it)| is_kin(it) && !spared.covers(it)).map(|(id, _)| id))
+        {
             self.give_up_attempt(farm, id, reason);
         }
     }

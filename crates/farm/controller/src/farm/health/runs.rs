@@ -2,19 +2,20 @@
 //!
 //! That is done for every run, whatever its outcome, so running one again favours no outcome.
 
-use super::{is_replay, loss, peers};
+use super::{Spared, is_replay, loss, peers};
 use crate::farm::{
     date,
     leader::Leader,
-    state::{Censuses, Cluster, Farm, Flaw, Health, Loss, Origin, Ruling, Standing},
+    state::{Censuses, Cluster, Farm, Finding, Flaw, Health, Loss, Origin, Ruling, Standing},
 };
 use itertools::Itertools;
 use lockstep_api::{Cause, ClusterId, Outcome, Record, Report, link::PartState, word};
 use lockstep_record::{Lookups, module_folder};
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 /// Of the files that one attempt lacked and most hosts have, its loss keeps this many.
 const MOST_LACKS: usize = 8;
+const TOO_MANY: &str = "it looked in vain for so many of its host's files that other hosts were asked for only some";
 
 type Then = fn(&Arc<Leader>, &mut Farm, ClusterId);
 
@@ -60,41 +61,51 @@ impl Leader {
         });
     }
 
-    /// Makes a batch's run a lost attempt if one of its hosts is closed, and otherwise notes what is in doubt. `elsewhere`
-    /// has the files that it lacked and some host has.
+    /// Makes a batch's run a lost attempt if it missed a file that most hosts have, or ran on a host that is slow or
+    /// computes wrongly. Otherwise it notes what is in doubt. `elsewhere` has the files that it lacked and some host has.
     fn judge_run(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, elsewhere: &Censuses) {
         let follows_earlier_run = !elsewhere.is_empty() && farm.follows_earlier_run(id);
         let Some(cluster) = farm.clusters.get(&id) else { return };
         let (mut rulings, mut lacks) = (Vec::new(), Vec::new());
-        for (host, lookups) in cluster.lookups.iter().filter(|_| !elsewhere.is_empty()) {
-            let peers = peers(&*farm.hosts);
+        for (host, lookups) in &cluster.lookups {
+            let peers = if elsewhere.is_empty() { Vec::new() } else { peers(&*farm.hosts) };
             let with_census = |path| elsewhere.get_key_value(path);
             let modules = lookups.unimported.iter().filter_map(with_census).filter(|(_, it)| it.lack.contains(host));
-            for (path, census) in lookups.absent.iter().filter_map(with_census).chain(modules.clone()) {
+            let own = Vec::from_iter(lookups.absent.iter().filter_map(with_census).chain(modules));
+            for (path, census) in &own {
                 rulings.push((host, farm.health.judge_file(&peers, host, path, census, date().as_secs())));
             }
-            for (path, census) in lookups.lacked().filter_map(with_census) {
-                let is_hidden = !follows_earlier_run && lookups.hidden.contains(path);
-                lacks.extend(Health::why_needed(&peers, path, census).map(|why| (path.clone(), why, is_hidden)));
+            let inherited = lookups.hidden.iter().filter(|_| !follows_earlier_run).filter_map(with_census);
+            for (path, census) in own.into_iter().chain(inherited) {
+                let Some(why) = Health::why_needed(&peers, path, census) else { continue };
+                let whose =
+                    if census.lack.contains(host) { format!("host {host}") } else { "it began on a host that".into() };
+                lacks.push((looked_for(lookups, path), format!("{whose} {why}")));
             }
-            // What the run itself looked for is the module's folder.
-            for (path, census) in modules {
-                let folder = module_folder(path).unwrap_or(path);
-                lacks.extend(Health::why_needed(&peers, path, census).map(|why| (folder.to_owned(), why, false)));
+            // The other hosts may not have answered this time.
+            if let Some(Finding { flaw: Flaw::Lacks(path), why, .. }) = farm.health.why_closed(host)
+                && lookups.in_question().any(|own| own == path)
+                && !self.may_differ(path)
+            {
+                lacks.push((looked_for(lookups, path), format!("host {host} {why}")));
             }
         }
         let hosts = || cluster.parts.iter().map(|part| &part.host);
+        let is_sound = |host: &String| farm.health.why_closed(host).is_none();
+        let is_doubted = rulings.iter().any(|(_, ruling)| matches!(ruling, Ruling::Doubted(_)));
+        if is_doubted && hosts().all(is_sound) && farm.has_tried_every_host(cluster) {
+            lacks.clear();
+        }
         rulings.extend(hosts().filter_map(|host| Some((host, farm.evidence.slow.get(host)?.clone()))));
         let earlier = farm.resumed_from(cluster);
-        let is_unswayed = |flaw: &Flaw| cluster.failure.is_some() && lacks.is_empty() && matches!(flaw, Flaw::Lacks(_));
-        let finding = |host| farm.health.why_closed(host).filter(|finding| !is_unswayed(&finding.flaw));
-        let closed = hosts().chain(&earlier).find_map(|host| Some(format!("host {host} {}", finding(host)?.why)));
-        let inherited = lacks.iter().find(|(.., is_hidden)| *is_hidden);
-        let inherited = inherited.map(|(_, why, _)| format!("it began on a host that {why}"));
-        let spoils_trunk = inherited.is_some() || cluster.is_trunk() && cluster.horizon_ns.is_none();
-        match (closed.or(inherited), cluster.origin.clone()) {
+        let unfit = |host: &String| farm.health.why_closed(host).filter(|finding| finding.flaw.sways_every_run());
+        let closed = hosts().chain(&earlier).find_map(|host| Some(format!("host {host} {}", unfit(host)?.why)));
+        let spared = if closed.is_some() { Spared::None } else { Spared::Failed };
+        let is_head = cluster.is_trunk() && cluster.horizon_ns.is_none();
+        match (closed.or_else(|| Some(lacks.first()?.1.clone())), cluster.origin.clone()) {
             (None, _) => {
-                let notices = doubts(rulings);
+                let cut = cluster.lookups.iter().any(|(_, lookups)| lookups.is_cut).then(|| TOO_MANY.to_owned());
+                let notices = Vec::from_iter(doubts(rulings).into_iter().chain(cut));
                 farm.clusters.modify(id, |cluster| cluster.host_notices = notices);
             }
             (Some(reason), Origin::Caller { .. }) => {
@@ -102,15 +113,22 @@ impl Leader {
                 farm.clusters.modify(id, |cluster| cluster.host_notices = vec![notice]);
             }
             (Some(reason), Origin::Batch { batch, slot }) => {
-                let lacks = lacks.into_iter().map(|(path, ..)| path).take(MOST_LACKS).collect();
+                // A branch may have its miss from its base run.
+                let spoils_trunk = is_head || !lacks.is_empty() && slot.branch.is_some();
+                let lacks = lacks.into_iter().map(|(path, _)| path).unique().take(MOST_LACKS).collect();
                 farm.clusters.modify(id, |cluster| cluster.loss = Some(loss_with_outcome(cluster, &reason, lacks)));
                 if spoils_trunk {
-                    self.give_up_trunk(farm, &batch, slot, &reason);
+                    self.give_up_trunk(farm, &batch, slot, &reason, spared);
                 }
             }
         }
         self.act_on_findings(farm);
     }
+}
+
+/// A run that lacks a module has looked only for its folder.
+fn looked_for(lookups: &Lookups, path: &String) -> String {
+    module_folder(path).filter(|_| lookups.unimported.contains(path)).unwrap_or(path).to_owned()
 }
 
 /// A notice for each host that is in doubt.
@@ -151,6 +169,13 @@ impl Farm {
     /// Whether its job is to go on from a run that already has its verdict, as in a search, with the files that that saw.
     fn follows_earlier_run(&mut self, id: ClusterId) -> bool {
         self.job_of(id).is_none_or(|open| open.job.ancestor.is_some() || open.job.episode.follow.is_some())
+    }
+
+    /// Whether an episode has now run, and lacked some file, on every host that is not closed. None is then known to be right.
+    fn has_tried_every_host(&self, cluster: &Cluster) -> bool {
+        let earlier = self.lost_attempts(cluster).iter().filter(|loss| loss.of_sick_host).flat_map(|loss| &loss.hosts);
+        let tried = HashSet::<_>::from_iter(earlier.chain(cluster.parts.iter().map(|part| &part.host)));
+        self.hosts.iter().all(|(name, host)| tried.contains(name) || host.flaw.is_some() || !host.is_expected())
     }
 
     /// The hosts of a run's lost attempts, if it went on from a checkpoint. Its past is their work.

@@ -350,11 +350,14 @@ impl<'a> Hosts<'a> {
     ) -> Result<api::Host> {
         self.leader.obey(Subject::Host(name.to_owned()), || {
             let farm = &mut *self.leader.farm();
-            if !drain {
+            let is_drained = farm.hosts.get(name).is_some_and(Host::stays_drained);
+            // Whoever ends a drain may not know that the host is closed too.
+            if !drain && !is_drained {
                 farm.health.reopen(name);
                 self.leader.act_on_findings(farm);
             }
-            if let Some(host) = farm.hosts.get_mut(name) {
+            // Whoever only waits for a drain leaves it its deadline.
+            if let Some(host) = farm.hosts.get_mut(name).filter(|_| !(drain && is_drained && deadline_ms.is_none())) {
                 host.record.draining = drain;
                 host.record.drain =
                     if drain { host.record.drain.within(deadline_ms.map(u64::from)) } else { Drain::default() };

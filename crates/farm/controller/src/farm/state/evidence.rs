@@ -22,6 +22,8 @@ pub struct Evidence {
     pub slow: BTreeMap<String, Ruling>,
     /// The hosts that give their guests far less CPU than others do, and how little.
     pub starved: BTreeMap<String, String>,
+    /// The hosts that cannot log a warp, and since when.
+    pub full: BTreeMap<String, Instant>,
     pub heard_hosts: usize,
     /// The Python modules that guests have imported from any host.
     pub modules: BTreeSet<String>,

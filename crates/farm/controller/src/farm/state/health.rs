@@ -30,6 +30,13 @@ pub enum Flaw {
     Unrepeated(ClusterId),
 }
 
+impl Flaw {
+    /// A missing file sways only the runs that look for it.
+    pub fn sways_every_run(&self) -> bool {
+        !matches!(self, Self::Lacks(_))
+    }
+}
+
 /// A host that is not lost.
 pub struct Peer<'a> {
     pub name: &'a str,
@@ -73,7 +80,8 @@ impl Poll {
             Flaw::Lacks(path) if better == hosts => format!("lacked {}, which all hosts have now", shortened(path)),
             Flaw::Lacks(path) => format!("lacks {}, unlike {better} of the {hosts} hosts", shortened(path)),
             Flaw::Slow => format!("has under a third of the speed of {better} of the {hosts} hosts"),
-            Flaw::Miscomputes(run) => format!("computes other results than {better} other hosts, in replays of {run}"),
+            // Every team reads this, so only the leader's log names the run.
+            Flaw::Miscomputes(_) => format!("computes other results than {better} other hosts, in replays of one run"),
             Flaw::Unrepeated(_) => format!("computed something else than {better} other hosts that replayed this run"),
         }
     }
@@ -277,10 +285,17 @@ impl Health {
         }
     }
 
-    /// Drops all of the hosts that have left the farm, but for the findings that verdicts since this date may need.
+    /// Drops all of the hosts that have left the farm, but for the findings that verdicts since this date may need, and
+    /// those that only an operator can end.
     pub fn forget(&mut self, is_in_farm: impl Fn(&str) -> bool, before_s: u64) {
         let gone = Vec::from_iter(self.findings.keys().chain(self.doubts.keys()).filter(|it| !is_in_farm(it)).cloned());
-        gone.iter().for_each(|host| self.reopen(host));
+        // A host that comes back is soon closed again for any other flaw.
+        let miscomputes = |finding: &Finding| matches!(finding.flaw, Flaw::Miscomputes(_));
+        for host in gone {
+            if !self.why_closed(&host).is_some_and(miscomputes) {
+                self.reopen(&host);
+            }
+        }
         self.findings.retain(|host, findings| {
             if findings.extract_if(.., |finding| finding.is_over && finding.at_s < before_s).count() > 0 {
                 self.changed.insert(host.clone());

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 pub const HOST_FOLDER: &str = lockstep_state::HOSTS;
+/// A disk that is full has a few blocks free now and then.
+const FULL_DISK_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct HostRecord {
@@ -104,6 +106,11 @@ impl Host {
         self.is_heard()
             && !self.load.has_disk_stalled
             && (1..LEAST_DISK_BYTES).contains(&self.load.available_disk_bytes)
+    }
+
+    /// Whether its disk refuses writes, though it has not stalled. Its clusters cannot log a warp, so they run in real time.
+    pub fn is_full(&self) -> bool {
+        self.is_heard() && !self.load.has_disk_stalled && self.load.available_disk_bytes < FULL_DISK_BYTES
     }
 
     /// Whether it may be given new work.

@@ -36,6 +36,8 @@ pub struct Open {
     pub cuts: u64,
     /// How long its last fork took, if that failed. It may have outlasted its leases.
     pub failed_fork: Duration,
+    /// How often its base run was booted again to leave a starved host.
+    pub reboots: u32,
     /// When its next boot first found the farm full.
     pub waits_since: Option<Instant>,
     /// The branches that go ahead of the others that fork at their time.
@@ -59,6 +61,7 @@ impl Open {
             starved: HashMap::new(),
             cuts: 0,
             failed_fork: Duration::ZERO,
+            reboots: 0,
             waits_since: None,
             first: Vec::new(),
         }

@@ -50,7 +50,7 @@ pub use cluster::{Cluster, Life, Origin, Part, Standing};
 pub use evidence::Censuses;
 pub use farm::Farm;
 pub use fitness::Fitness;
-pub use health::{Census, Flaw, Health, Peer, Ruling};
+pub use health::{Census, Finding, Flaw, Health, Peer, Ruling};
 pub use host::{HOST_FOLDER, Host, HostRecord, host_key};
 pub use job::{Open, Pending, recording_folder, recording_key};
 pub use kept::{digest_of, kept_folder, kept_key, note_kept};

@@ -320,8 +320,9 @@ impl Queue {
     /// The hosts on which a job keeps failing. A sick host fails fast, and so always has room for the next attempt.
     pub fn suspects(&self, slot: Slot) -> HashSet<&str> {
         let repeated = self.losses.range(slot.with_siblings()).map(|(_, losses)| losses);
-        let repeated =
-            repeated.filter(|losses| own_failures(losses) >= SUSPECT_AFTER || losses.len() >= SUSPECT_ANY_AFTER);
+        // A host that lacks a file may stay open, if too many others are closed.
+        let doubtful = |losses: &[Loss]| losses.iter().filter(|loss| loss.is_doubtful()).count();
+        let repeated = repeated.filter(|losses| doubtful(losses) >= SUSPECT_AFTER || losses.len() >= SUSPECT_ANY_AFTER);
         repeated.flatten().flat_map(|loss| &loss.hosts).map(String::as_str).collect()
     }
 

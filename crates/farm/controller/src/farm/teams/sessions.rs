@@ -1,10 +1,14 @@
 //! The page's sessions that have signed out, so that no copy of their cookies works. A session goes by the date of its end.
 
-use crate::{credentials::Shown, farm::leader::Leader, store::Write};
+use crate::{
+    credentials::Shown,
+    farm::{date, leader::Leader},
+    store::Write,
+};
 use lockstep_api::{Result, team::token_id};
 use lockstep_state::Records;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 const FOLDER: &str = "signed-out-1/";
 /// For one token. Past that, its oldest sessions all count as signed out.
@@ -52,6 +56,13 @@ impl Leader {
     pub(crate) async fn has_signed_out(&self, shown: &Shown, end_ns: u64) -> Result<bool> {
         let SignedOut { up_to_ns, later_ns } = self.signed_out(shown).await?;
         Ok(end_ns <= up_to_ns || later_ns.contains(&end_ns))
+    }
+
+    /// A lost store takes its sign-outs with it, so a restore ends every session that began before it.
+    pub(crate) fn has_restored_since(&self, began: Duration) -> bool {
+        // The date of the machine that restored it may be ahead, and is rounded down.
+        let leads_since = date().saturating_sub(self.since.elapsed());
+        self.journal.state().restored_at_s().is_some_and(|at_s| began < leads_since.min(Duration::from_secs(at_s + 1)))
     }
 
     pub(crate) async fn sign_out(&self, shown: &Shown, end_ns: u64) -> Result<()> {

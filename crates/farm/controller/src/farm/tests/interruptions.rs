@@ -202,6 +202,30 @@ async fn a_backup_has_what_its_stores_listing_leaves_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_names_what_its_backup_lacked_unless_the_store_has_that() {
+    let ((whole, _), backup) = (farm().await, Bucket::default());
+    let store = whole.copy();
+    store.0.delete(&store.under("v1/results").await.into_keys().next().unwrap().into()).await.unwrap();
+    let lacking = back_up(&store.objects(), &backup.objects()).await.unwrap().unreadable;
+    assert_eq!(lacking.len(), 1);
+    assert_eq!(restore(&Bucket::default().objects(), &backup.objects()).await.unwrap().unreadable, lacking);
+    assert_eq!(restore(&whole.objects(), &backup.objects()).await.unwrap().unreadable, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_ends_the_sessions_from_before_it_and_no_later_ones() {
+    let ((store, backup), before) = (farm().await, crate::farm::date() - Duration::from_secs(60));
+    let are_ended = async |store: &Bucket| {
+        let later = crate::farm::date() + Duration::from_secs(60);
+        lead(store.objects(), async |leader| Ok([before, later].map(|began| leader.has_restored_since(began)))).await
+    };
+    assert_eq!(are_ended(&store).await, Ok([false, false]));
+    let empty = Bucket::default();
+    restore(&empty.objects(), &backup.objects()).await.unwrap();
+    assert_eq!(are_ended(&empty).await, Ok([true, false]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deletion_is_finished_by_the_next_leader_and_takes_nothing_that_is_restored() {
     let (whole, backup) = farm().await;
     let undisturbed = whole.copy();

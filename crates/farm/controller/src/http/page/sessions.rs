@@ -99,7 +99,8 @@ pub async fn authorize(
     next: Next,
 ) -> Reply<Response> {
     if let Some((_, end_ns)) = controller.session(request.headers())
-        && leader.has_signed_out(&shown, end_ns).await?
+        && (leader.has_restored_since(Duration::from_nanos(end_ns).saturating_sub(SESSION_LIFE))
+            || leader.has_signed_out(&shown, end_ns).await?)
     {
         return Ok(form(&asked(&request), None));
     }

@@ -146,7 +146,11 @@ impl Inode {
                 }
                 Ok(found)
             }
-            _ => Ok(None),
+            Source::Layer(lower) => {
+                lower.note_unlisted(name);
+                Ok(None)
+            }
+            Source::Memory => Ok(None),
         }
     }
 

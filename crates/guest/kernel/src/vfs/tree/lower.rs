@@ -2,7 +2,7 @@
 
 use super::{Attributes, Body, Directory, Inode, Name, Regular, Volume, directory::hash_name, hard_links::Linked};
 use crate::{machine, mm::Extent, prelude::*};
-use alloc::ffi::CString;
+use alloc::{collections::BTreeSet, ffi::CString};
 use core::ffi::CStr;
 use linux_raw_sys::general::S_IFMT;
 use lockstep_device::{
@@ -26,6 +26,11 @@ pub fn add_stand_in(path: &[u8], part: StandIn) {
         whole.get_or_insert_default().extend(bytes);
     }
 }
+
+/// That is more than the agent compares with other hosts, so a report says that some were left out.
+const MOST_MISSED: usize = 1 << 15;
+/// The hashes of the paths that the agent has been told are absent from their folders' listings.
+static MISSED: Global<RefCell<BTreeSet<u64>>> = Global::new(RefCell::new(BTreeSet::new()));
 
 /// The host's files that have been loaded, and of which another host may have its own.
 static CARRIED: Global<RefCell<Vec<Weak<Extent>>>> = Global::new(RefCell::new(Vec::new()));
@@ -104,6 +109,18 @@ impl Lower {
 
     fn note_use(&self) {
         note_use(self.layer, &self.path);
+    }
+
+    /// A program has looked for a name that this folder's listing lacks. Other hosts may have it.
+    pub fn note_unlisted(&self, name: &[u8]) {
+        // The top folder is the same on every host.
+        if is_hosts(self.layer) && *self.path != *c"." {
+            let mut missed = MISSED.borrow_mut();
+            if missed.len() < MOST_MISSED && missed.insert(hash_name(self.number_of(self.path.as_bytes()), name)) {
+                drop(missed);
+                machine::base_missed(self.join(name).path.as_bytes());
+            }
+        }
     }
 
     /// Makes an inode of what is here.

@@ -102,7 +102,7 @@ impl Node {
         part.command(Command::Release { lease }).await?;
         let (label, saving) = begun?;
         saving.finish().await?;
-        if !self.store.ask(Request::Offer { label, age: Duration::ZERO }).await?.is_empty() {
+        if !self.store.ask(Request::OfferCheckpoint { label, run }).await?.is_empty() {
             let bytes = self.store.put(id, draft).await?;
             self.store.ask(Request::Finish { id, bytes, left: 1 }).await?;
             tracing::info!(cluster = %run, at_ns, bytes, "a checkpoint is stored");

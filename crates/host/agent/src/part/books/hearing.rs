@@ -185,6 +185,7 @@ impl Books {
             }
             FromGuest::Core { pid, offset, bytes } => self.write_core(slot, pid, offset, bytes)?,
             FromGuest::Astray { .. }
+            | FromGuest::BaseMissed { .. }
             | FromGuest::BaseOpened { .. }
             | FromGuest::BaseSeen { .. }
             | FromGuest::BaseUsed { .. }

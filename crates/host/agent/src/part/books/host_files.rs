@@ -15,7 +15,7 @@ use lockstep_record::{
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::SystemTime};
+use std::{collections::BTreeMap, io, sync::Arc, time::SystemTime};
 
 pub struct HostFiles {
     pub base: BaseView,
@@ -31,6 +31,8 @@ pub struct HostFiles {
 struct Seen {
     /// How it looked to the first member that looked it up, with its inode.
     first: Option<(Option<Look>, u64)>,
+    /// The first member to ask for it did not find it in its folder's listing.
+    was_unlisted: bool,
     /// It was read, followed or listed.
     is_used: bool,
     /// Once it has been opened, whether any change since then will show.
@@ -83,7 +85,7 @@ impl SeenFiles {
             let inode = base.inode(as_path(path))?.unwrap_or(0);
             let is_watched = seen.is_watched.map(|was| was && base.watch(as_path(path)).unwrap_or(false));
             let first = seen.first.map(|(look, _)| (look, inode));
-            Ok((path.clone(), Seen { first, is_used: seen.is_used, is_watched, since: began }))
+            Ok((path.clone(), Seen { first, is_watched, since: began, ..*seen }))
         };
         let seen = Arc::new(self.seen.par_iter().map(renew).collect::<io::Result<_>>()?);
         Ok(Self { seen, stand_ins: Arc::new(stand_ins), began })
@@ -110,7 +112,7 @@ impl HostFiles {
     }
 
     fn entry(&mut self, path: &[u8]) -> &mut Seen {
-        let new = Seen { first: None, is_used: false, is_watched: None, since: self.began };
+        let new = Seen { first: None, was_unlisted: false, is_used: false, is_watched: None, since: self.began };
         Arc::make_mut(&mut self.seen).entry(path.to_vec()).or_insert(new)
     }
 
@@ -126,6 +128,13 @@ impl HostFiles {
         if self.seen.get(path).is_none_or(|seen| !seen.is_used) {
             self.base.prepare(as_path(path));
             self.entry(path).is_used = true;
+        }
+    }
+
+    /// A path that has been seen is absent only because a guest has removed it.
+    pub fn add_miss(&mut self, path: &[u8]) {
+        if !self.has_seen(path) {
+            self.entry(path).was_unlisted = true;
         }
     }
 
@@ -163,14 +172,10 @@ impl HostFiles {
     }
 
     pub fn lookups(&self) -> Lookups {
-        let has_come = |path: &Path, seen: &Seen| {
-            matches!(self.base.look(path), Ok(Some(_))) && self.base.has_changed(path, false, seen.since)
-        };
         let own = self.seen.iter().map(|(path, seen)| match seen.first {
-            Some((None, _)) if self.stand_ins.contains_key(path) || has_come(as_path(path), seen) => {
-                (&path[..], Lookup::Hidden)
-            }
+            Some((None, _)) if self.stand_ins.contains_key(path) => (&path[..], Lookup::Hidden),
             Some((None, _)) => (&path[..], Lookup::Absent),
+            _ if seen.was_unlisted => (&path[..], Lookup::Absent),
             _ => (&path[..], Lookup::Found),
         });
         let folders =

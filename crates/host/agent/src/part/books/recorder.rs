@@ -342,6 +342,10 @@ impl Recorder {
                 self.files.add_use(absolute(path));
                 return Ok(());
             }
+            FromGuest::BaseMissed { path } if self.has_room_for(absolute(path), turn_ns) => {
+                self.files.add_miss(absolute(path));
+                return Ok(());
+            }
             FromGuest::BaseSeen { look, inode, path } if self.has_room_for(absolute(path), turn_ns) => {
                 let barred = self.files.add_look(absolute(path), look, inode);
                 self.add_bar(barred);

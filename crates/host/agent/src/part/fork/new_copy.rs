@@ -57,6 +57,8 @@ impl NewCopy {
     pub fn start(self, lease_ms: u64) -> io::Result<Part> {
         let Self { part, endpoint, mut runner, .. } = self;
         runner.upkeep.commit_by_real_ns = expiry_after(lease_ms);
+        // A drain may go by its first report.
+        runner.upkeep.update_gauges(&runner.books, &runner.turns);
         spawn(endpoint, |_| Ok(runner))?;
         Ok(part)
     }

@@ -172,6 +172,38 @@ async fn a_failure_that_looked_for_a_missing_file_is_not_hidden_by_a_pass_that_n
 }
 
 #[tokio::test]
+async fn a_miss_voids_a_run_on_a_host_that_stays_open_until_every_host_has_had_one() {
+    for (lacking, outcome, notices) in [(2, Outcome::Pass, 0), (3, Outcome::Fail, 1)] {
+        let paths = ["/usr/0", "/usr/1", "/usr/2"];
+        let work = async |leader: &Arc<Leader>| {
+            let mut agents = join_all(leader, 3, Sickness::None);
+            for (host, agent) in agents.iter_mut().enumerate() {
+                agent
+                    .files
+                    .extend((0..3).filter(|nth| *nth != host || host >= lacking).map(|nth| paths[nth].to_owned()));
+            }
+            submit(leader, BATCH, &[PLAIN], None).await;
+            let run = |host: usize, _: &FakeAgent| {
+                let lookup = |nth| if nth == host && host < lacking { Lookup::Absent } else { Lookup::Found };
+                let lookups = Lookups::new((0..3).map(|nth| (paths[nth].as_bytes(), lookup(nth))));
+                Record {
+                    outcome: Some(if host < lacking { Outcome::Fail } else { Outcome::Pass }),
+                    lookups,
+                    ..passed(0)
+                }
+            };
+            play(leader, &mut agents, 1, run).await;
+            reports(leader).await.remove(0)
+        };
+        let report = placing(&Stores::new(), work).await;
+        assert!(
+            report.outcome == outcome && report.host_notices.len() == notices && report.attempts >= 3,
+            "{report:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_run_that_went_on_from_a_checkpoint_is_judged_by_its_earlier_hosts_too() {
     for (is_resumed, is_closed_in_time) in itertools::iproduct!([true, false], [true, false]) {
         let work = async |leader: &Arc<Leader>| {

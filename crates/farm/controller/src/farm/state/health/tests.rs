@@ -79,6 +79,14 @@ fn only_the_verdicts_that_a_finding_may_have_swayed_get_a_notice() {
     assert!(!is_noticed(&lacking, "a", 5, 1, 1));
 }
 
+#[test]
+fn a_host_that_miscomputes_is_closed_however_long_it_has_been_away() {
+    let mut health = Health::default();
+    assert!(health.convict(&farm(&[1; 3]), "a", ClusterId(0xabc), 2, 1000));
+    health.forget(|_| false, u64::MAX);
+    assert!(!health.why_closed("a").unwrap().why.contains("abc"));
+}
+
 /// Hosts of random speeds that lack random files, some of which do not answer, under leaders that come and go.
 #[test]
 fn whatever_hosts_lack_most_stay_open_and_none_is_closed_without_cause() {
