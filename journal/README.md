@@ -179,6 +179,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 - [Following log files, and signalling processes](following-and-signalling.md). Log files are followed by a hook on writes, and a `signal` fault hits single processes.
 - [Faults that orchestrators meet](orchestrators-faults.md). Lockstep has the faults that users of Jepsen and Chaos Mesh expect: wiped and damaged disks, dates that go back, and graceful stops.
 - [Faults of names, addresses, connections and paths](names-and-paths.md). A DNS fault acts as the answer reaches the socket that asked, which covers every name server.
+- [Faults that have an id](fault-identity.md). An end names its fault, aiming is a field beside the action, and a fault begins when it has hit.
 - [Faults that choose their targets when they come due](aimed-faults.md). A fault can choose its target when it is due. It then becomes ordinary faults, with the ordinary evidence.
 - [Collecting the evidence of a failure](evidence.md). Commands that collect logs after a failure run in a fork, so they change neither the verdict nor the replay.
 

@@ -46,4 +46,4 @@ These held, each in one run:
 - A quiet period in a Compose file, which ended an action, a partition and a kill, and left out a fault that was still asking for a role.
 - A `printed` pattern that three members matched all the time. It added at most 4% to the real time on crowded cores.
 
-**Limits.** An `undo` that never ends at first kept no run from passing, which [was mended later](bugs/recovery-action-that-hangs-passes.md). A guest's request returns when the hunt begins, and not when it has hit.
+**Limits.** An `undo` that never ends at first kept no run from passing, which [was mended later](bugs/recovery-action-that-hangs-passes.md). A guest's request at first returned when the hunt began. That, and the wrapping action itself, went when [faults got ids](fault-identity.md).

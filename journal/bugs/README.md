@@ -87,7 +87,11 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [action-that-stops-its-server-never-counts](action-that-stops-its-server-never-counts.md) | An action that stopped its server never counted | verdicts | wrong answer | fixed |
 | [aimed-fault-that-meets-no-request-counts-as-tried](aimed-fault-that-meets-no-request-counts-as-tried.md) | A sweep passed though one kind of its aimed faults had never acted | verdicts | false pass | fixed |
+| [aimed-faults-choose-what-they-cannot-hit](aimed-faults-choose-what-they-cannot-hit.md) | Aimed faults chose what they could not hit | verdicts | wrong answer | fixed |
+| [aimed-kill-of-a-verdict-member-fails-before-its-restart](aimed-kill-of-a-verdict-member-fails-before-its-restart.md) | An aimed kill of a verdict member failed the run before its restart | verdicts | wrong answer | fixed |
+| [aimed-link-in-a-large-cluster-runs-for-minutes](aimed-link-in-a-large-cluster-runs-for-minutes.md) | An aimed link in a large cluster ran for minutes | verdicts | hang | fixed |
 | [api-counts-untried-branches-as-passed](api-counts-untried-branches-as-passed.md) | The API counted untried branches as passed | verdicts | false pass | fixed |
 | [branch-that-missed-a-drawn-fault-counts-as-passed](branch-that-missed-a-drawn-fault-counts-as-passed.md) | A branch that missed a drawn fault counted as passed | verdicts | false pass | fixed |
 | [clock-and-link-faults-that-change-nothing-pass](clock-and-link-faults-that-change-nothing-pass.md) | `clock` and `link` faults that changed nothing passed | verdicts | false pass | fixed |
@@ -106,29 +110,36 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [driver-that-dies-of-a-term-under-wait-passes](driver-that-dies-of-a-term-under-wait-passes.md) | Drivers that a `TERM` killed under `wait` passed | verdicts | false pass | fixed |
 | [driver-that-exits-0-for-a-faults-hup-passes](driver-that-exits-0-for-a-faults-hup-passes.md) | A driver that exits with 0 for a fault's `HUP` passes | verdicts | false pass | fixed |
 | [driver-that-exits-0-for-a-faults-term-passes](driver-that-exits-0-for-a-faults-term-passes.md) | A driver that exited with 0 for a fault's `TERM` passed | verdicts | false pass | fixed |
+| [drivers-aimed-fault-returns-before-it-hits](drivers-aimed-fault-returns-before-it-hits.md) | A driver's aimed fault returned before it hit | verdicts | false pass | fixed |
+| [end-of-an-aimed-fault-undoes-an-earlier-one](end-of-an-aimed-fault-undoes-an-earlier-one.md) | The end of an aimed fault undid an earlier one | verdicts | wrong answer | fixed |
 | [endless-crash-loop-passes-beside-a-verdict-service](endless-crash-loop-passes-beside-a-verdict-service.md) | An endless crash loop passed beside a verdict service | verdicts | false pass | fixed |
 | [failed-recovery-action-passes](failed-recovery-action-passes.md) | A run passed though its recovery action had failed | verdicts | false pass | fixed |
 | [failure-during-a-shutdown-passes](failure-during-a-shutdown-passes.md) | A failure during a shutdown passed | verdicts | false pass | fixed |
 | [fault-hits-an-earlier-holder-of-a-printed-role](fault-hits-an-earlier-holder-of-a-printed-role.md) | A fault hit an earlier holder of a printed role | verdicts | false pass | fixed |
 | [fault-at-set-up-is-undone-at-once-and-passes](fault-at-set-up-is-undone-at-once-and-passes.md) | A fault at set-up was undone at once, and passed | verdicts | false pass | fixed |
 | [fault-beneath-a-stall-counts-as-having-acted](fault-beneath-a-stall-counts-as-having-acted.md) | A key beside a stall counted as having acted | verdicts | false pass | fixed |
+| [fault-hits-the-old-leader-within-one-latency](fault-hits-the-old-leader-within-one-latency.md) | A fault hit the old leader within one latency of an election | verdicts | false pass | fixed |
 | [fault-line-that-never-ends-lets-the-episode-pass](fault-line-that-never-ends-lets-the-episode-pass.md) | A fault line that never ended let the episode pass | verdicts | false pass | fixed |
+| [fault-on-a-group-hits-a-spread-cluster-at-two-times](fault-on-a-group-hits-a-spread-cluster-at-two-times.md) | A client's fault hit a spread group at two times | verdicts | wrong answer | fixed |
 | [fault-on-a-member-that-is-off-passes](fault-on-a-member-that-is-off-passes.md) | A partition, link or throttle of a member that is off counts as having acted | verdicts | false pass | fixed |
 | [files-restart-is-taken-for-anothers-undoing](files-restart-is-taken-for-anothers-undoing.md) | A file's `restart` was dropped as the undoing of another's fault | verdicts | false pass | fixed |
 | [half-a-fault-line-behind-a-pipe-is-obeyed](half-a-fault-line-behind-a-pipe-is-obeyed.md) | Half a fault line is obeyed if its killed writer was behind a pipe | verdicts | false pass | fixed |
 | [half-a-fault-line-behind-a-socket-is-obeyed](half-a-fault-line-behind-a-socket-is-obeyed.md) | Half a fault line was obeyed behind `grep \| tee` or a socket | verdicts | false pass | fixed |
 | [kernels-rewrite-of-hosts-meets-a-disk-fault](kernels-rewrite-of-hosts-meets-a-disk-fault.md) | The kernel's own rewrite of `/etc/hosts` counted as meeting a fault | verdicts | false pass | fixed |
 | [killed-drivers-in-shell-functions-pass-under-wait](killed-drivers-in-shell-functions-pass-under-wait.md) | Killed drivers in shell functions pass under `wait` | verdicts | false pass | fixed |
+| [last-check-starts-before-the-undo-has-run](last-check-starts-before-the-undo-has-run.md) | The last check started before the `undo` had run | verdicts | wrong answer | fixed |
 | [last-fault-of-a-long-write-is-dropped-silently](last-fault-of-a-long-write-is-dropped-silently.md) | The last fault of a long write was dropped silently | verdicts | false pass | fixed |
 | [late-cancel-makes-an-untested-sweep-pass](late-cancel-makes-an-untested-sweep-pass.md) | A late `cancel` made a pass of a sweep whose faults never acted | verdicts | false pass | fixed |
 | [loop-of-panics-passes-a-search](loop-of-panics-passes-a-search.md) | A loop of panics passes a search | verdicts | false pass | fixed |
 | [member-frozen-from-its-start-never-runs-and-passes](member-frozen-from-its-start-never-runs-and-passes.md) | A member that was frozen from its start never ran, and passed | verdicts | false pass | fixed |
 | [member-frozen-in-its-skew-never-runs-and-passes](member-frozen-in-its-skew-never-runs-and-passes.md) | A member that was frozen in its skew never ran, and passed | verdicts | false pass | fixed |
+| [others-leaves-out-members-without-the-role](others-leaves-out-members-without-the-role.md) | "others" left out the members that did not declare the role | verdicts | false pass | fixed |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | verdicts | false pass | narrowed |
 | [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | verdicts | false pass | fixed |
 | [own-exit-soon-after-a-term-is-excused](own-exit-soon-after-a-term-is-excused.md) | A command's own exit soon after a `TERM` is excused | verdicts | false pass | fixed |
 | [path-stall-passes-without-holding-a-copy](path-stall-passes-without-holding-a-copy.md) | A path's stall passed without holding anything | verdicts | false pass | fixed |
 | [planned-cut-of-an-unused-port-passes](planned-cut-of-an-unused-port-passes.md) | A planned cut of an unused port passed | verdicts | false pass | fixed |
+| [quiet-period-makes-a-later-fault-vanish](quiet-period-makes-a-later-fault-vanish.md) | A quiet period made a later fault vanish | verdicts | false pass | fixed |
 | [reboot-that-a-kill-cuts-short-passes](reboot-that-a-kill-cuts-short-passes.md) | A `reboot` that a `kill` cut short passed | verdicts | false pass | fixed |
 | [reboot-that-never-happened-passes](reboot-that-never-happened-passes.md) | A reboot that never happened passed | verdicts | false pass | fixed |
 | [recovery-action-that-hangs-passes](recovery-action-that-hangs-passes.md) | A run passed though its recovery action never ended | verdicts | false pass | fixed |
@@ -138,10 +149,12 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [search-misses-a-crash-loop-beside-a-verdict-service](search-misses-a-crash-loop-beside-a-verdict-service.md) | A search misses a crash loop beside a verdict service | verdicts | false pass | fixed |
 | [second-name-server-counts-as-a-stale-answer](second-name-server-counts-as-a-stale-answer.md) | Two name servers that disagreed counted as a stale answer | verdicts | false pass | fixed |
 | [second-partition-ends-the-first-silently](second-partition-ends-the-first-silently.md) | A second partition ended the first with no word | verdicts | false pass | fixed |
+| [server-that-never-returns-from-a-reboot-counts-as-recovered](server-that-never-returns-from-a-reboot-counts-as-recovered.md) | A server that never returned from a reboot counted as recovered | verdicts | false pass | fixed |
 | [shutdown-fault-that-does-nothing-in-a-programs-own-passes](shutdown-fault-that-does-nothing-in-a-programs-own-passes.md) | A `shutdown` fault lost its `grace` during a program's own `poweroff` | verdicts | false pass | fixed |
 | [signal-to-a-check-in-another-member-passes](signal-to-a-check-in-another-member-passes.md) | A signal to a check in another member passes | verdicts | false pass | fixed |
 | [slow-crash-loop-passes-beside-a-standing-fault](slow-crash-loop-passes-beside-a-standing-fault.md) | A slow crash loop passes beside a standing fault | verdicts | false pass | fixed |
 | [slow-or-cut-short-crash-loop-passes](slow-or-cut-short-crash-loop-passes.md) | A crash loop that is slow or cut short passes | verdicts | false pass | fixed |
+| [slow-role-command-eats-the-faults-lasting](slow-role-command-eats-the-faults-lasting.md) | A slow role command ate the fault's `lasting` | verdicts | false pass | fixed |
 | [start-after-the-verdict-pays-a-members-debt](start-after-the-verdict-pays-a-members-debt.md) | A start after the verdict paid a member's debt | verdicts | false pass | fixed |
 | [started-cluster-passes-though-a-freeze-kept-a-member-from-running](started-cluster-passes-though-a-freeze-kept-a-member-from-running.md) | A started cluster passed though a freeze had kept a member from running | verdicts | false pass | fixed |
 | [sweep-undoing-erases-standing-latency](sweep-undoing-erases-standing-latency.md) | Undoing a drawn fault erased the file's own latency, disk, throttle or partition | verdicts | false pass | fixed |
@@ -262,6 +275,10 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
 | [ctrl-c-as-a-search-ends-loses-all-its-findings](ctrl-c-as-a-search-ends-loses-all-its-findings.md) | An interrupt as a search ended lost all its findings | searches | loss | fixed |
+| [random-faults-spoil-written-ones-if-either-is-aimed](random-faults-spoil-written-ones-if-either-is-aimed.md) | Random faults spoiled written ones if either was aimed | searches | false pass | fixed |
+| [retry-and-shrink-drop-the-heal-of-an-aimed-partition](retry-and-shrink-drop-the-heal-of-an-aimed-partition.md) | `retry` and `shrink` dropped the `heal` of an aimed partition | searches | wrong answer | fixed |
+| [retry-says-fixed-of-a-raised-time-out-if-the-fault-is-aimed](retry-says-fixed-of-a-raised-time-out-if-the-fault-is-aimed.md) | `retry` said `fixed` of a raised time-out if the fault was aimed | searches | false pass | fixed |
+| [retry-says-fixed-though-its-aimed-fault-never-acted](retry-says-fixed-though-its-aimed-fault-never-acted.md) | `retry` said `fixed` though its aimed fault never acted | searches | false pass | fixed |
 | [search-discards-a-no-verdict-run-that-it-keeps](search-discards-a-no-verdict-run-that-it-keeps.md) | A search discarded a run with no verdict that it meant to keep | searches | loss | fixed |
 | [search-overwrites-anothers-summary](search-overwrites-anothers-summary.md) | A search overwrote another episode's `search.json` | searches | loss | fixed |
 | [retry-of-a-finding-says-fixed-though-its-test-is-now-skipped](retry-of-a-finding-says-fixed-though-its-test-is-now-skipped.md) | `retry` said `fixed` though the failed test was now skipped | searches | false pass | fixed |
@@ -307,8 +324,13 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [search-passes-branches-with-no-fault](search-passes-branches-with-no-fault.md) | A search counted branches that met no fault as passed | searches | false pass | fixed |
 | [search-passes-though-a-check-never-ran](search-passes-though-a-check-never-ran.md) | A search passed with no word of a check that never ran | searches | false pass | fixed |
 | [search-passes-unchecked-history](search-passes-unchecked-history.md) | A search counted unchecked branches as passed | searches | false pass | fixed |
+| [shrink-turns-an-aimed-shutdown-into-a-power-loss](shrink-turns-an-aimed-shutdown-into-a-power-loss.md) | `shrink` turned an aimed shutdown into a power loss | searches | wrong answer | fixed |
 | [sweep-exits-0-with-no-branch-passed](sweep-exits-0-with-no-branch-passed.md) | A sweep exited 0 though no branch had all its faults | searches | false pass | fixed |
+| [sweep-heals-the-files-aimed-partition](sweep-heals-the-files-aimed-partition.md) | A sweep healed the file's aimed partition | searches | false pass | fixed |
+| [sweep-kills-the-member-that-owes-an-undo](sweep-kills-the-member-that-owes-an-undo.md) | A sweep killed the member that owed an `undo` | searches | wrong answer | fixed |
 | [sweep-passes-though-no-fault-acted](sweep-passes-though-no-fault-acted.md) | A sweep passed though none of its faults had acted | searches | false pass | fixed |
+| [sweep-with-pick-draws-a-fault-that-is-refused](sweep-with-pick-draws-a-fault-that-is-refused.md) | A sweep with `pick` drew a fault that was refused | searches | wrong answer | fixed |
+| [sweep-with-pick-exits-0-though-a-process-or-port-never-acted](sweep-with-pick-exits-0-though-a-process-or-port-never-acted.md) | A sweep with `pick` passed though a process or a port never acted | searches | false pass | fixed |
 | [untested-misses-sweeps-after-the-first-thousand](untested-misses-sweeps-after-the-first-thousand.md) | The API missed an untested sweep after a batch's first 1,000 episodes | searches | false pass | fixed |
 | [collected-branch-has-no-whole-plan](collected-branch-has-no-whole-plan.md) | A collected branch that failed before its fork has no whole plan | searches | wrong answer | fixed |
 | [go-tests-log-line-is-a-failure-that-spoils-retry](go-tests-log-line-is-a-failure-that-spoils-retry.md) | A Go test's log line made `retry` say `still_fails` of a true fix | searches | wrong answer | fixed |

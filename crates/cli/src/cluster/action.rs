@@ -89,7 +89,7 @@ fn action_to_line(arguments: &[String]) -> String {
     line.replace(&Value::from(STAND_IN).to_string(), &name)
 }
 
-/// The place in what was typed of a `signal`'s process or a `corrupt`'s path, and the same in quotes. That may be any text, so it is
+/// The place in what was typed of a target such as "one of db", a `signal`'s process or a `corrupt`'s path, and the same in quotes. That may be any text, so it is
 /// taken whole if it is in quotes, or is an argument of its own.
 fn free_text(arguments: &[String], typed: &str) -> Option<(Range<usize>, String)> {
     let quoted = Regex::new(r#"^\s*(?:signal\b.*?\bprocess|corrupt\b.*?\bpath)\s*=\s*("(?:[^"\\]|\\.)*"|'[^']*')"#)
@@ -97,7 +97,9 @@ fn free_text(arguments: &[String], typed: &str) -> Option<(Range<usize>, String)
     if let Some(name) = quoted.captures(typed).and_then(|found| found.get(1)) {
         return Some((name.range(), name.as_str().to_owned()));
     }
+    let chosen = Regex::new(r"^((one|minority|majority|all) |[\w-]+ of )[\w, .-]+$").expect("it is valid");
     let (index, name) = match arguments {
+        [_, name, ..] if chosen.is_match(name) => (1, name.as_str()),
         [action, ..] if action != "signal" && action != "corrupt" => return None,
         [_, _, path, ..] if path.starts_with('/') => (2, path.as_str()),
         [_, _, name, _] if !typed.contains('=') => (2, name.as_str()),
@@ -277,6 +279,15 @@ mod tests {
                 assert_eq!(episode.parse_fault(&line), Ok(episode.parse_fault(&meant).unwrap()), "{line}");
             }
         }
+    }
+
+    #[test]
+    fn a_target_may_be_one_argument_of_several_words() {
+        let line = |words: [&str; 3]| super::to_line(&words.map(str::to_owned));
+        assert_eq!(
+            line(["kill", "one of db", "lose_unsynced"]),
+            line(["kill", "db", "lose_unsynced"]).replace("db", "one of db")
+        );
     }
 
     #[test]

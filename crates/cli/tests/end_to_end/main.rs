@@ -52,6 +52,7 @@ mod farm_sizes;
 mod farm_storage;
 mod farm_trunks;
 mod farm_waiting;
+mod fault_courses;
 mod faults;
 mod faults_in_force;
 mod findings;

@@ -516,6 +516,8 @@ pub enum Answer {
     Found(Vec<Option<bool>>),
     Spec(Box<LaunchSpec>),
     Fenced(Fenced),
+    /// Why the last fault that a client asked for did nothing in this shard. It answers a fault with no actions.
+    Missed(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

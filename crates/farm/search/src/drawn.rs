@@ -28,7 +28,23 @@ pub fn note<'a>(
             // A record does not say whose `run` or `undo` never ended, so only a run that missed nothing has tested one.
             Action::Run(run) => (format!("{} {}", word(kind), run.name), record.outcome != Some(Outcome::Untried)),
             Action::Pods(pods) => (format!("{} {}", word(kind), pods.labels), true),
-            _ => (word(kind), true),
+            Action::Kill { .. }
+            | Action::Restart { .. }
+            | Action::Freeze { .. }
+            | Action::Thaw { .. }
+            | Action::Crash { .. }
+            | Action::Relaunch { .. }
+            | Action::Shutdown(_)
+            | Action::Wipe(_)
+            | Action::Readdress(_)
+            | Action::Reset(_)
+            | Action::Clock(_)
+            | Action::Heal
+            | Action::Disk(_)
+            | Action::Throttle(_)
+            | Action::Lookup(_)
+            | Action::Add(_)
+            | Action::Remove(_) => (word(kind), true),
         };
         for member in members {
             reach.note_fault(&episode.members[usize::from(member)].name, &name, is_used && met(fault));

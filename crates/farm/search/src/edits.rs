@@ -112,7 +112,27 @@ fn grace_ns(action: &Action) -> Option<u64> {
     match action {
         Action::Shutdown(shutdown) => Some(shutdown.grace_ns.unwrap_or(u64::MAX)),
         Action::Signal(it) => (![Signal::KILL, Signal::STOP, Signal::CONT].contains(&it.signal)).then_some(u64::MAX),
-        _ => None,
+        Action::Kill { .. }
+        | Action::Restart { .. }
+        | Action::Freeze { .. }
+        | Action::Thaw { .. }
+        | Action::Crash { .. }
+        | Action::Relaunch { .. }
+        | Action::Wipe(_)
+        | Action::Readdress(_)
+        | Action::Corrupt(_)
+        | Action::Reset(_)
+        | Action::Clock(_)
+        | Action::Partition(_)
+        | Action::Heal
+        | Action::Link(_)
+        | Action::Disk(_)
+        | Action::Throttle(_)
+        | Action::Lookup(_)
+        | Action::Add(_)
+        | Action::Remove(_)
+        | Action::Run(_)
+        | Action::Pods(_) => None,
     }
 }
 
@@ -180,5 +200,39 @@ fn ends(later: &Action, earlier: &Action, latency_ns: u64) -> bool {
             step.ahead_ns != step.behind_ns && (step.ahead_ns, step.behind_ns) == (back.behind_ns, back.ahead_ns)
         }
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_episode::{Programs, parse};
+
+    /// The lines of what is left of these faults if only one span stays, with their seconds.
+    fn left(faults: &str, stays: usize) -> Vec<String> {
+        let text = format!("fault = [{faults}]\n[[member]]\nname = 'db'\ncount = 2\ncommand = ['db']");
+        let mut episode = parse(&text, "e.toml".as_ref(), Programs::OnTheFarm).unwrap();
+        episode.faults = Span::flatten(&keep(&Span::pair(&episode.faults, 0), 0, |nth| nth == stays).1);
+        episode.validate().unwrap();
+        let line = |it: &Fault| format!("{} {}", it.at_ns / 1_000_000_000, it.to_line(&episode.member_names()));
+        episode.faults.iter().map(|fault| line(fault).replace("one of db0, db1", "*").replace('"', "")).collect()
+    }
+
+    #[test]
+    fn an_aimed_fault_is_over_no_later_than_it_was_whichever_member_it_chose() {
+        let healed = "{ at = '1s', partition = [['one of db']] }, { at = '2s', heal = true }";
+        assert_eq!(left(healed, 0), ["1 partition = [[*], [others]]", "2 partition = [[*], [others]], remove = true"]);
+        let restarted = "{ at = '1s', kill = 'one of db' }, { at = '2s', restart = 'db1' }";
+        assert_eq!(left(restarted, 0), ["1 kill = *", "2 kill = *, remove = true"]);
+        let signal = "signal = { member = 'one of db', process = 'db', signal = 'TERM' }";
+        let relaunched = left(&format!("{{ at = '1s', {signal} }}, {{ at = '2s', relaunch = 'db' }}"), 0);
+        assert_eq!(relaunched[1..], ["2 relaunch = db0", "2 relaunch = db1"]);
+    }
+
+    #[test]
+    fn a_restart_that_may_have_found_its_member_off_goes_with_the_aimed_shutdown() {
+        let faults =
+            "{ at = '1s', shutdown = 'one of db' }, { at = '2s', restart = 'db' }, { at = '3s', restart = 'db0' }";
+        assert_eq!([1, 2, 3].map(|stays| left(faults, stays).len()), [0, 0, 1]);
     }
 }

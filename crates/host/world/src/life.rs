@@ -243,7 +243,27 @@ impl Life {
             Action::Crash { .. } if is_powered => self.end_command(false, by, now_ns),
             Action::Relaunch { .. } if is_powered => self.end_command(true, by, now_ns),
             Action::Signal(_) => self.signaller = self.signaller.max(by),
-            _ => {}
+            Action::Restart { .. }
+            | Action::Freeze { .. }
+            | Action::Thaw { .. }
+            | Action::Crash { .. }
+            | Action::Relaunch { .. }
+            | Action::Shutdown(_)
+            | Action::Wipe(_)
+            | Action::Readdress(_)
+            | Action::Corrupt(_)
+            | Action::Reset(_)
+            | Action::Clock(_)
+            | Action::Partition(_)
+            | Action::Heal
+            | Action::Link(_)
+            | Action::Disk(_)
+            | Action::Throttle(_)
+            | Action::Lookup(_)
+            | Action::Add(_)
+            | Action::Remove(_)
+            | Action::Run(_)
+            | Action::Pods(_) => {}
         }
     }
 

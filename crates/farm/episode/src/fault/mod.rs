@@ -226,7 +226,24 @@ impl Action {
             Self::Disk(it) => Some(Condition::Disk(it)),
             Self::Throttle(it) => Some(Condition::Throttle(it)),
             Self::Lookup(it) => Some(Condition::Lookup(it)),
-            _ => None,
+            Self::Kill { .. }
+            | Self::Restart { .. }
+            | Self::Freeze { .. }
+            | Self::Thaw { .. }
+            | Self::Crash { .. }
+            | Self::Relaunch { .. }
+            | Self::Shutdown(_)
+            | Self::Signal(_)
+            | Self::Wipe(_)
+            | Self::Readdress(_)
+            | Self::Corrupt(_)
+            | Self::Reset(_)
+            | Self::Clock(_)
+            | Self::Heal
+            | Self::Add(_)
+            | Self::Remove(_)
+            | Self::Run(_)
+            | Self::Pods(_) => None,
         }
     }
 

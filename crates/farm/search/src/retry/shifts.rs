@@ -383,3 +383,21 @@ fn lengthen(plan: &Plan, longest_ns: impl Fn(&Span) -> u64, turn: u32) -> Option
     let fits = |(old, new): (&Span, &Span)| length_ns(new) <= longest_ns(old).max(length_ns(old));
     (!chosen.is_empty() && before.iter().zip(&movable(&longer)).all(fits)).then_some(longer)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_episode::{Programs, parse};
+
+    #[test]
+    fn an_aimed_fault_gets_other_sizes_and_keeps_its_aim_and_its_end() {
+        let text = "[[member]]\nname = 'db'\ncount = 3\ncommand = ['db']
+            [[sweep]]\ncount = 9\npick = ['one', 'majority']\nactions = ['disk', 'link']";
+        let episode = parse(text, "e.toml".as_ref(), Programs::OnTheFarm).unwrap();
+        for plan in episode.branches.iter().map(|branch| Plan::of(&episode.only_branch(branch))) {
+            let resized = resize(plan.clone(), &episode.sweeps[0], &episode, 1).unwrap();
+            let (old, Span { start, end, .. }) = (&plan.spans[0].start, &resized.spans[0]);
+            assert!(start.action != old.action && start.aim == old.aim && end.as_ref().unwrap().is_end_of(start));
+        }
+    }
+}

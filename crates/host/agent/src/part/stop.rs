@@ -35,16 +35,21 @@ impl Stop<'_> {
             {
                 self.books.recorder.stop_following(&mut self.books.world, at_ns);
             }
-            let (mut miss, mut is_aimed) = (None, false);
+            let mut fault_line = None;
             match reason {
                 StopReason::Fault(line, source) => {
-                    for fault in line.faults_at(at_ns) {
-                        miss = miss.or(self.apply(&fault, source)?);
+                    if source == FaultSource::Caller && !line.actions.is_empty() && self.books.stops.hunters.is_empty()
+                    {
+                        self.books.world.take_callers_miss();
                     }
-                    is_aimed = line.aim.is_some();
-                    if is_aimed && source == FaultSource::Caller {
+                    for fault in line.faults_at(at_ns) {
+                        let miss = self.apply(&fault, source)?;
+                        self.books.world.keep_for_caller(source, miss);
+                    }
+                    if line.aim.is_some() && source == FaultSource::Caller {
                         self.books.world.await_callers_fault(at_ns);
                     }
+                    fault_line = Some(line);
                 }
                 StopReason::WentOff { member, at_ns: off_ns, resets } => {
                     self.books
@@ -59,10 +64,16 @@ impl Stop<'_> {
                 _ => {}
             }
             self.apply_chosen()?;
-            match (self.books.stops.settle(part, ticket), miss) {
-                (Some(Waiter::Caller(answer)), Some(why)) => drop(answer.send(Err(Error::Refused(why)))),
-                (Some(Waiter::Caller(answer)), None) if is_aimed => self.books.stops.hunters.push((at_ns, answer)),
-                (Some(Waiter::Guest { slot, id }), _) if is_aimed => {
+            match (self.books.stops.settle(part, ticket), fault_line) {
+                (Some(Waiter::Caller(answer)), Some(line)) if line.aim.is_some() => {
+                    self.books.stops.hunters.push((at_ns, answer))
+                }
+                (Some(Waiter::Caller(answer)), Some(line)) => match self.books.world.take_callers_miss() {
+                    Some(why) if line.actions.is_empty() => drop(answer.send(Ok(Answer::Missed(why)))),
+                    Some(why) => drop(answer.send(Err(Error::Refused(why)))),
+                    None => done.push(Waiter::Caller(answer)),
+                },
+                (Some(Waiter::Guest { slot, id }), Some(line)) if line.aim.is_some() => {
                     self.books.world.answer_guest(slot, id, true, at_ns)
                 }
                 (waiter, _) => done.extend(waiter),
@@ -98,9 +109,6 @@ impl Stop<'_> {
                 Some(why) => drop(answer.send(Err(Error::Refused(why)))),
                 None => done.push(Waiter::Caller(answer)),
             }
-        }
-        if stops.hunters.is_empty() {
-            world.take_callers_miss();
         }
     }
 

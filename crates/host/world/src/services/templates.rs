@@ -361,7 +361,11 @@ impl World {
                 Phase::Driving { until_ns } if is_due => self.drive(until_ns, now_ns),
                 Phase::Listing if self.have_all_listed() => self.draw_last(now_ns),
                 Phase::Draining if !has_drivers => self.begin_last(now_ns),
-                Phase::Last if is_idle && self.first_unstarted().is_none() => self.await_recovery(),
+                Phase::Last
+                    if is_idle && self.first_unstarted().is_none() && self.fault_that_tests_await().is_none() =>
+                {
+                    self.await_recovery()
+                }
                 Phase::Recovering if self.first_unrecovered().is_none() => self.end_tests(now_ns),
                 _ => return,
             }
@@ -390,13 +394,14 @@ impl World {
         self.services.tests.running.insert(id, command);
     }
 
-    /// The first and the last command run without faults, so they start when every undoing has finished.
+    /// The first and the last command run without faults, so they start when every undoing has finished. With no last
+    /// command, the verdict waits for those that it requires.
     pub(in super::super) fn fault_that_tests_await(&self) -> Option<&Fault> {
         let tests = &self.services.tests;
-        self.aiming
-            .acting()
-            .next()
-            .filter(|_| matches!(tests.phase, Phase::First | Phase::Last) && tests.queued.is_some())
+        self.aiming.acting().find(|fault| match tests.queued {
+            Some(_) => matches!(tests.phase, Phase::First | Phase::Last),
+            None => tests.phase == Phase::Last && tests.exist() && tests.running.is_empty() && !fault.optional,
+        })
     }
 
     fn start_queued(&mut self, now_ns: u64) {

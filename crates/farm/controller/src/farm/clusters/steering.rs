@@ -16,7 +16,7 @@ use lockstep_api::{
     Team,
     link::{Answer, Command, Keeping, Request, part_of},
 };
-use lockstep_episode::{Action, Episode, FaultLine, derive_seed};
+use lockstep_episode::{Action, Episode, derive_seed};
 use lockstep_placing::{Demand, Kind, Refusal};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -411,12 +411,12 @@ impl<'a> Steering<'a> {
 
     pub async fn fault(self, id: ClusterId, line: &str) -> Result<Reading> {
         let episode = self.check_steerable(id).await?;
-        let FaultLine { actions, aim, is_end, optional } =
-            episode.parse_fault_line(line).map_err(|error| ErrorKind::BadInput.because(error))?;
-        actions.iter().try_for_each(|it| episode.check_aim(it)).map_err(|error| ErrorKind::BadInput.because(error))?;
+        let line = episode.parse_fault_line(line).map_err(|error| ErrorKind::BadInput.because(error))?;
+        let check = |action| episode.check_aim(action).map_err(|error| ErrorKind::BadInput.because(error));
+        line.actions.iter().try_for_each(check)?;
         let parts = self.leader.farm().cluster(id)?.parts.len();
         // Only a member's own shard can say whether a fault found anything to act on.
-        let by_part = actions.into_iter().into_group_map_by(|action| match action {
+        let judge = |action: &Action| match action {
             Action::Signal(_)
             | Action::Corrupt(_)
             | Action::Wipe(_)
@@ -424,12 +424,19 @@ impl<'a> Steering<'a> {
             | Action::Reset(_)
             | Action::Readdress(_) => action.member().map_or(0, |member| part_of(member.into(), parts)),
             _ => 0,
-        });
-        let calls = by_part.into_iter().map(|(part, actions)| {
-            self.leader.call(id, part, Command::Fault(FaultLine { actions, aim: aim.clone(), is_end, optional }))
-        });
-        let calls = self.leader.obey(Subject::Cluster(id), || Vec::from_iter(calls))?;
-        reading(join_all(calls).await.into_iter().collect::<Result<Vec<_>>>()?.pop().ok_or_else(unexpected)?)
+        };
+        let all = line.aim.iter().flat_map(|_| 0..parts);
+        let mut judges = Vec::from_iter(all.chain(line.actions.iter().map(judge)).unique()).into_iter();
+        // One shard asks for the whole line, so that it is carried out at one stop.
+        let first = judges.next().unwrap_or(0);
+        let hit = self.leader.obey(Subject::Cluster(id), || self.leader.call(id, first, Command::Fault(line)))?.await?;
+        // The fault has happened, even if the cluster has ended since.
+        for answer in join_all(judges.map(|part| self.leader.call(id, part, Command::Fault(Vec::new().into())))).await {
+            if let Ok(Answer::Missed(why)) = answer {
+                return Err(ErrorKind::Conflict.because(why));
+            }
+        }
+        reading(hit)
     }
 
     pub async fn hold(self, id: ClusterId, request: api::HoldRequest) -> Result<Hold> {

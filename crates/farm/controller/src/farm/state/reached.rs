@@ -22,7 +22,7 @@ impl Reached {
 impl From<&Answer> for Reached {
     fn from(answer: &Answer) -> Self {
         match answer {
-            Answer::Done | Answer::Found(_) | Answer::Spec(_) => Self::default(),
+            Answer::Done | Answer::Missed(_) | Answer::Found(_) | Answer::Spec(_) => Self::default(),
             Answer::Fenced(fenced) => Self { clock_ns: fenced.clock_ns, ..Self::default() },
             Answer::At { clock_ns } | Answer::Lease { clock_ns, .. } => Self { clock_ns: *clock_ns, ..Self::default() },
             Answer::Status(status) => {
