@@ -9,8 +9,6 @@ from history import Featured, Json, Lines, Suite
 from run_rules import last_verdicts
 
 SECOND = 10**9
-TRANSIT_NS = 10_000_000
-"""A line that is printed this shortly before a fault may not have reached the host that aims it."""
 WORK_NS = 100_000_000
 """A guest prints what it has seen within this time, as in `no_late_timer`."""
 STARTS = {"recovered": 3, "given-up": 3}
@@ -41,9 +39,8 @@ def runs(entry: Featured, *episodes: str) -> list[Run]:
 
 
 def _leaders(run: Run, at_s: int) -> list[list[str]]:
-    """The last to claim the lead, and any that may still count as the last."""
-    sure = at_s - TRANSIT_NS / SECOND
-    return [[member] for _, member, _ in run.said("leads", 0, sure)[-1:] + run.said("leads", sure, at_s)]
+    """The last to claim the lead before that second, if any has."""
+    return [[member] for _, member, _ in run.said("leads", 0, at_s)[-1:]]
 
 
 def aimed_faults_hit_their_role(entry: Featured) -> Iterator[str]:
