@@ -143,6 +143,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 - [How the disk forks](disk.md). A guest's disk is in memory, and its files are ordinary kernel objects, so a fork can copy open and mapped files. *Partly superseded by [disk-layers](disk-layers.md).*
 - [Sharing the disk with forks and programs](disk-layers.md). A fork seals the disk's top layer and shares it. The source and each copy write to new layers.
 - [One model of a power loss](write-back.md). A power loss keeps what ext4 with its default settings could keep, and nothing stricter or kinder. *Partly superseded by [ext4](ext4.md).*
+- [Every way to the disk meets the same faults](disk-ways.md). Copies, mappings, overlays and faults of paths follow the rules of a plain `write` and `fsync`, and the model's upkeep is charged to no program.
 - [The disk, judged by real power cuts](ext4.md). That model is checked against real power cuts of ext4 under QEMU, and corrected by them.
 - [Our own TCP, on smoltcp's wire formats](network-stack.md). Guests have their own TCP with Linux's timers, and use only smoltcp's packet formats. *Partly superseded by [tcp-segments](tcp-segments.md).*
 - [TCP in segments, at the price of batches](tcp-segments.md). TCP has Linux's segments, congestion window and delayed ACKs, and sends segments in batches to stay cheap.

@@ -69,7 +69,7 @@ These held:
 - A link that is turned just before its job exits, on one host and two; one that is replaced by a rename or by an equal link; a start by `restart`; and a target that is swapped or becomes a link, which the start follows.
 - A fork and a snapshot of a service that waits with mounts inside a shared volume.
 
-A privileged service that unmounts its own mount beneath a spared one makes that folder spared too. That follows the rule of the innermost mount, and we left it.
+A privileged service that unmounts its own mount beneath a spared one makes that folder spared too. That follows the rule of the innermost mount, and we left it, [at first](bugs/unmounted-volume-becomes-spared.md).
 `O_TMPFILE` across such mounts was not tried. The changes for pinned images and for archives of two platforms were read, and their tests run, but no more.
 
 ### The examples of 0ff946fc

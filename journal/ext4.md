@@ -84,7 +84,7 @@ Seeds give rare outcomes more often than a real machine does. QEMU's disk keeps 
   emptied, rewritten and closed, after the next commit. A file that is renamed to a new name has no such help, and nor has one whose blocks `fallocate` made.
   A commit that follows within 200 µs, such as an `fsync` of the folder, can overtake the data. The file may then be all zeroes, until the commit after that.
 - At most a fifth of the member's `memory` is dirty, or held for a power loss. Past that, the oldest changes are made safe early,
-  and later stores to those pages through a mapping are safe at once, until the file is next flushed or written back.
+  and later stores to those pages through a mapping are safe at once, [for up to a second](disk-ways.md#pages-that-were-left-open).
   A change to a name is also safe once there are 16,384 newer ones.
 - Times are never lost.
 - An overlay whose last mount goes with its namespace, or with the last file that is open in it, is flushed with no wait.

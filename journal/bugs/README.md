@@ -482,6 +482,10 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [java-race-shows-less-often](java-race-shows-less-often.md) | Java's race showed in a tenth fewer runs than at 4f9a60a0 | time | false pass | fixed |
 | [large-heap-beats-its-time-out](large-heap-beats-its-time-out.md) | With a large heap, a task beat its time-out | time | false pass | narrowed |
 | [race-window-with-no-counted-call-shows-less](race-window-with-no-counted-call-shows-less.md) | In a large program, a race window with no counted call may show less often | time | false pass | not changed |
+| [timer-is-late-after-a-large-file-is-removed](timer-is-late-after-a-large-file-is-removed.md) | A timer was late after a large file was removed | time | wrong answer | fixed |
+| [checkpoint-makes-a-job-miss-its-deadline](checkpoint-makes-a-job-miss-its-deadline.md) | A checkpoint made a job miss its deadline | time | wrong answer | fixed |
+| [move-makes-a-job-miss-its-deadline](move-makes-a-job-miss-its-deadline.md) | A move made a job miss its deadline | time | wrong answer | fixed |
+| [fork-is-slow-for-good-after-many-files-are-removed](fork-is-slow-for-good-after-many-files-are-removed.md) | `fork` was slow for good after many files were removed | time | wrong answer | fixed |
 | [bound-threads-make-up-for-their-past](bound-threads-make-up-for-their-past.md) | Threads that were bound to a CPU made up for their past | time | wrong answer | fixed |
 | [busy-time-in-proc-stat-goes-back-when-a-process-ends](busy-time-in-proc-stat-goes-back-when-a-process-ends.md) | The busy time in `/proc/stat` went back when a process ended | time | wrong answer | fixed |
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | time | wrong answer | fixed |
@@ -618,6 +622,15 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [file-that-began-in-files-never-meets-a-read-fault](file-that-began-in-files-never-meets-a-read-fault.md) | A file that began in `files` or an image never met a fault of reads | disks | false pass | fixed |
 | [frozen-member-still-writes-back](frozen-member-still-writes-back.md) | A frozen member's disk still wrote back | disks | false pass | fixed |
 | [mapped-loads-meet-no-disk-fault](mapped-loads-meet-no-disk-fault.md) | Loads through a mapping met no fault of the disk | disks | false pass | fixed |
+| [slow-flush-of-a-path-saves-later-writes](slow-flush-of-a-path-saves-later-writes.md) | A flush under a stall or a slow path saved later writes | disks | false pass | fixed |
+| [stalled-disk-saves-writes-during-a-large-copy](stalled-disk-saves-writes-during-a-large-copy.md) | A stalled disk wrote back during a large copy | disks | false pass | fixed |
+| [mapped-stores-are-never-lost-after-a-large-write](mapped-stores-are-never-lost-after-a-large-write.md) | After a large write, stores through a mapping were never lost | disks | false pass | narrowed |
+| [full-path-takes-stores-through-a-mapping](full-path-takes-stores-through-a-mapping.md) | A full path took stores through a mapping | disks | false pass | fixed |
+| [fault-of-a-path-spares-what-containers-write-there](fault-of-a-path-spares-what-containers-write-there.md) | A fault of a path spared what was written through an overlay | disks | false pass | fixed |
+| [sending-a-mapped-file-meets-no-disk-fault](sending-a-mapped-file-meets-no-disk-fault.md) | Sending a mapped file met no fault of the disk | disks | false pass | fixed |
+| [unmounted-volume-becomes-spared](unmounted-volume-becomes-spared.md) | A folder that was unmounted beneath a spared one became spared | disks | false pass | fixed |
+| [removing-a-large-file-saves-unflushed-renames](removing-a-large-file-saves-unflushed-renames.md) | Removing a large file made earlier renames safe | disks | false pass | narrowed |
+| [warps-pass-a-slow-flush-of-a-path](warps-pass-a-slow-flush-of-a-path.md) | Warps passed a slow flush of a path | disks | wrong answer | fixed |
 | [bind-mounted-file-loses-its-data](bind-mounted-file-loses-its-data.md) | A bind-mounted file lost its data when its source was replaced | disks | wrong answer | fixed |
 | [corrupt-makes-a-cached-read-wait](corrupt-makes-a-cached-read-wait.md) | After a `corrupt`, a cached read waited for a stalled disk | disks | wrong answer | fixed |
 | [emergency-remount-flushes-nothing](emergency-remount-flushes-nothing.md) | `u` in `/proc/sysrq-trigger` flushed nothing | disks | wrong answer | fixed |

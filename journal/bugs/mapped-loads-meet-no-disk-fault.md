@@ -7,5 +7,5 @@
   `MAP_POPULATE`, `mlock` and `MADV_POPULATE_READ` wait too. Guards, folds and snapshots needed nothing of their own, since [one module](../one-door-for-protections.md) now keeps such pages closed, as it does wires.
 - **Test:** `mapped_disk::a_page_that_is_not_cached_waits_for_the_disk_or_gives_a_bus_error`: shared and private, through `mprotect`, `mremap`, `fork`, a replay and a snapshot. It was not run on Linux.
 - **Cost:** Each `mmap` of a file asks whether it is all cached. After a power loss, mapped reads take the disk's time, and a host fault each. Not measured.
-- **Left:** Code never waits. Nor does a system call that copies from or to such a page, since the kernel cannot block in the middle of a copy. A page that leaves the cache after it was opened stays readable, where Linux keeps only those that were touched.
+- **Left:** Code never waits. Nor did a system call that copies from or to such a page, [at first](sending-a-mapped-file-meets-no-disk-fault.md). A page that leaves the cache after it was opened stays readable, where Linux keeps only those that were touched.
 - **Rejected on paper:** Fetching in `mmap`, which Linux's never does, and which could give no `SIGBUS`. Closing pages only while a fault lasts: a page that had been read through the mapping before would then fail, though Linux has it cached.

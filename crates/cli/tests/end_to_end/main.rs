@@ -25,6 +25,7 @@ mod crowds;
 mod damage;
 mod dates;
 mod disk;
+mod disk_ways;
 mod elastic_farms;
 mod evidence;
 mod evidence_and_faults;

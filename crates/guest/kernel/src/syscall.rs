@@ -153,7 +153,7 @@ pub fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
             let outcome = (call.handler)(thread, arguments);
             let most_ns = if outcome.is_ok() { u64::MAX } else { surcharge::MOST_FOR_FAILURE_NS };
             surcharge::add(surcharge::of_call_ns(call.number).min(most_ns));
-            crate::vfs::tree::durability::catch_up();
+            vfs::tree::durability::end_call(thread);
             vfs::follow::catch_up();
             vfs::sdk_files::catch_up();
             outcome

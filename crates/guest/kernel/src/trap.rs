@@ -7,7 +7,7 @@ use crate::{
     },
     prelude::*,
     sched::{self, BurstEnd, clock},
-    system,
+    system, vfs,
 };
 use lockstep_elf::counter::RDTSCP;
 use lockstep_platform::{Fault, Registers, Trap};
@@ -114,6 +114,7 @@ fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
         AT_ABSENT => pass_absent(fault),
         _ => serve_fault_late(fault, is_early),
     };
+    vfs::tree::durability::await_owed(thread);
     let Some(fault) = refusal else { return Event::Interrupted };
     if pass_mark(thread, &fault) || pass_wire(&fault) {
         return Event::Interrupted;

@@ -262,19 +262,36 @@ impl Cursor {
 pub struct Reader<'a> {
     cursor: Cursor,
     kernel: Option<&'a [u8]>,
+    may_wait: bool,
 }
 
 impl<'a> Reader<'a> {
     pub fn user(from: Addr, len: usize) -> Self {
-        Self { cursor: Cursor::single(from.address, len), kernel: None }
+        Self { cursor: Cursor::single(from.address, len), kernel: None, may_wait: true }
     }
 
     pub fn vectored(vectors: Ptr<IoVec>, count: usize) -> Result<Self> {
-        Ok(Self { cursor: Cursor::vectored(vectors, count)?, kernel: None })
+        Ok(Self { cursor: Cursor::vectored(vectors, count)?, kernel: None, may_wait: true })
     }
 
     pub fn kernel(bytes: &'a [u8]) -> Self {
-        Self { cursor: Cursor::single(0, bytes.len()), kernel: Some(bytes) }
+        Self { cursor: Cursor::single(0, bytes.len()), kernel: Some(bytes), may_wait: false }
+    }
+
+    /// Bytes that the kernel copies for a program. They meet the disk as that program's own would.
+    pub fn for_program(bytes: &'a [u8]) -> Self {
+        Self { may_wait: true, ..Self::kernel(bytes) }
+    }
+
+    /// Whether a write of them may wait for the disk.
+    pub fn may_wait(&self) -> bool {
+        self.may_wait
+    }
+
+    /// Call it before a copy, which cannot wait for the pages of a mapping.
+    #[inline]
+    pub fn await_mapped(&self) -> Result<()> {
+        if self.is_user() { mm::await_mapped(&self.cursor.rest) } else { Ok(()) }
     }
 
     pub fn remaining(&self) -> usize {
@@ -370,6 +387,12 @@ impl<'a> Writer<'a> {
 
     pub fn is_user(&self) -> bool {
         self.kernel.is_none()
+    }
+
+    /// As [`Reader::await_mapped`].
+    #[inline]
+    pub fn await_mapped(&self) -> Result<()> {
+        if self.is_user() { mm::await_mapped(&self.cursor.rest) } else { Ok(()) }
     }
 
     /// How many bytes have been written.

@@ -31,6 +31,18 @@ struct Spare {
 
 type Zone = Talck<AssumeUnlockable, ErrOnOom>;
 
+/// `talc` keeps holes in lists by ranges of sizes, and first searches the whole list whose range has the size that it needs.
+/// Thousands there may be just too small. So a block, with its tag, is given the least size of a range.
+fn fitting_any_hole(bytes: usize) -> usize {
+    const TAG_BYTES: usize = size_of::<usize>();
+    let range_bytes = match bytes + TAG_BYTES {
+        ..256 => TAG_BYTES,
+        256..512 => 2 * TAG_BYTES,
+        whole => (1 << whole.ilog2()) / 4,
+    };
+    (bytes + TAG_BYTES).next_multiple_of(range_bytes) - TAG_BYTES
+}
+
 #[repr(C, align(64))]
 pub(crate) struct Heap {
     spare: Global<[Cell<Spare>; SIZES]>,
@@ -73,8 +85,12 @@ impl Heap {
     /// What a block really has.
     #[inline]
     fn widened(&self, layout: Layout) -> Layout {
-        let small = Layout::from_size_align(layout.size().next_multiple_of(STEP_BYTES), align_of::<Spare>());
-        self.spare_for(layout).and(small.ok()).unwrap_or(layout)
+        let bytes = match self.spare_for(layout) {
+            Some(_) => layout.size().next_multiple_of(STEP_BYTES),
+            None if layout.size() <= PAGE => layout.size(),
+            None => return layout,
+        };
+        Layout::from_size_align(fitting_any_hole(bytes), layout.align().max(align_of::<Spare>())).unwrap_or(layout)
     }
 
     /// Notes a block's change of size, unless there was no room for it.
@@ -87,10 +103,10 @@ impl Heap {
 
     #[inline(never)]
     unsafe fn alloc_afresh(&self, layout: Layout) -> *mut u8 {
-        let layout = self.widened(layout);
+        let (is_dense, layout) = (layout.size() <= PAGE, self.widened(layout));
         // SAFETY: as in `alloc`.
         let take_from = |zone: &Zone| Some(unsafe { zone.alloc(layout) }).filter(|block| !block.is_null());
-        let dense = (layout.size() <= PAGE).then(|| take_from(&self.dense)).flatten();
+        let dense = is_dense.then(|| take_from(&self.dense)).flatten();
         dense.inspect(|block| huge_pages::note_used(block.addr()));
         self.count(dense.or_else(|| take_from(&self.rest)).unwrap_or_default(), 0, layout.size())
     }

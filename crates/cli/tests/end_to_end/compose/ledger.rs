@@ -368,6 +368,15 @@ fn a_shared_file_that_a_cache_would_have_evades_a_fault_unless_it_is_spared() {
 }
 
 #[test]
+fn a_folder_that_is_unmounted_beneath_a_spared_one_is_not_spared() {
+    let keys = json!({"volumes": ["./v:/v", "./v/data:/v/data"], "privileged": true});
+    let db = setting_up("[ -e /v/data/x ] || { umount /v/data && echo > /v/data/x; }; sleep 1d", keys);
+    let scratch = project(json!({"db": db, "other": service("sleep 1d", json!({"volumes": ["./v:/v"]}))}), &[]);
+    let episode = after_5s("restart = 'db', lose_unsynced = true") + SPARED;
+    scratch.write("v/data/old", "").ends(&episode, "incomplete", "not flushed to a shared volume");
+}
+
+#[test]
 fn a_synchronous_write_to_a_shared_volume_flushes_only_itself() {
     for (first, outcome, words) in [("oflag=dsync", "pass", ""), ("", "incomplete", "not flushed to a shared volume")] {
         let dd = "/dd if=/dev/zero of=/v/x bs=4096 count=1 conv=notrunc";

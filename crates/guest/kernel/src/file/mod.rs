@@ -176,13 +176,18 @@ impl OpenFile {
     }
 
     pub fn read(&self, offset: Option<u64>, to: &mut Writer) -> Result {
-        if self.is_readable() { self.file.read(self, offset, to) } else { Err(self.wrong_way(offset)) }
+        if !self.is_readable() {
+            return Err(self.wrong_way(offset));
+        }
+        to.await_mapped()?;
+        self.file.read(self, offset, to)
     }
 
     pub fn write(&self, offset: Option<u64>, from: &mut Reader) -> Result {
         if !self.is_writable() {
             return Err(self.wrong_way(offset));
         }
+        from.await_mapped()?;
         let heard = self.is_heard.get().then(|| from.clone());
         let count = self.file.write(self, offset, from)?;
         heard.into_iter().for_each(|from| sdk_files::note_sent(from, count));

@@ -24,6 +24,7 @@ pub use boot::{initial_namespace, power_off, power_on, renew_for_container, wipe
 pub use cgroup::cgroup_of;
 pub use devpts::TerminalName;
 pub use disk::{asks_built_in_server, edit_hosts, make_disk_read_only};
+pub use overlay::stored_place;
 pub use proc::machine_files::free_memory_bytes;
 pub use proc::{has_core_pattern, memory_of, place_of_namespace, process_of_folder, reboots_at_panic};
 pub use tmp::open_memory_file;

@@ -3,7 +3,7 @@
 use crate::{
     machine,
     prelude::*,
-    vfs::{self, Dentry, FileSystem, Flags, Options, Path, Settings, Storage, Volume, layers},
+    vfs::{self, Dentry, FileSystem, Flags, Mount, Options, Path, Settings, Storage, Volume, layers},
 };
 use linux_raw_sys::general::OVERLAYFS_SUPER_MAGIC;
 
@@ -37,20 +37,43 @@ impl Folders {
     }
 }
 
-impl Settings for Folders {
+struct Overlay {
+    folders: Folders,
+    /// Where its layers are, from the top down. It keeps no mount busy.
+    layers: Vec<(Weak<Mount>, Rc<Dentry>)>,
+}
+
+/// Where an overlay stores an entry: the layer that `is_read`, or else the one that takes changes.
+/// If that lacks the entry, it is the last folder on the way there.
+pub fn stored_place(path: &Path, is_read: bool) -> Option<Path> {
+    let overlay = path.dentry.volume().settings::<Overlay>()?;
+    let names = Vec::from_iter(path.dentry.ancestry().filter_map(|entry| Some(entry.place()?.1)));
+    let mut places = overlay.layers.iter().map(|(mount, top)| {
+        let step = |folder: &mut Rc<Dentry>, name: &Rc<[u8]>| {
+            *folder = folder.child(name).ok()??;
+            Some(folder.clone())
+        };
+        let dentry = names.iter().rev().scan(top.clone(), step).last().unwrap_or_else(|| top.clone());
+        Path { mount: mount.upgrade().unwrap_or_else(|| path.mount.clone()), dentry }
+    });
+    let is_lower = path.dentry.layers().is_some_and(|layers| !layers.is_copied_up());
+    if is_read && is_lower { places.find(|place| place.inode().is(path.inode())) } else { places.next() }
+}
+
+impl Settings for Overlay {
     fn spell(&self) -> String {
-        self.0.iter().filter_map(|(name, text)| Some(format!(",{name}={}", text.as_ref()?))).collect()
+        self.folders.0.iter().filter_map(|(name, text)| Some(format!(",{name}={}", text.as_ref()?))).collect()
     }
 
     fn allows_writes(&self) -> bool {
-        let [_, (_, upper), _] = &self.0;
+        let [_, (_, upper), _] = &self.folders.0;
         upper.is_some()
     }
 
     /// A remount may repeat the options, and cannot change them.
     fn change(&self, options: &mut Options) -> Result<()> {
-        let given = Self::take(options)?;
-        if given.0.iter().zip(&self.0).all(|(new, old)| new.1.is_none() || new == old) {
+        let given = Folders::take(options)?;
+        if given.0.iter().zip(&self.folders.0).all(|(new, old)| new.1.is_none() || new == old) {
             Ok(())
         } else {
             Err(Errno::EINVAL)
@@ -104,7 +127,8 @@ fn mount(options: &mut Options) -> Result<Rc<Dentry>> {
         }
     }
     let quota = upper.as_ref().unwrap_or(&lowers[0]).inode().volume.quota.clone();
-    let volume = Volume::with_quota(&OVERLAY, quota, Rc::new(folders));
+    let layers = upper.iter().chain(&lowers).map(|it| (Rc::downgrade(&it.mount), it.dentry.clone())).collect();
+    let volume = Volume::with_quota(&OVERLAY, quota, Rc::new(Overlay { folders, layers }));
     volume.is_read_only.set(upper.is_none());
     let inode = |path: &Path| path.inode().clone();
     Ok(Dentry::root(layers::stack(&volume, upper.as_ref().map(inode), lowers.iter().map(inode).collect())))

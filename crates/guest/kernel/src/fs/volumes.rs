@@ -26,8 +26,13 @@ static STORE: Global<RefCell<Option<Rc<Dentry>>>> = Global::new(RefCell::new(Non
 /// The latest mount for each of the service's, by its place among them.
 static MOUNTED: Global<RefCell<BTreeMap<usize, Mounted>>> = Global::new(RefCell::new(BTreeMap::new()));
 
-/// With the path at which it was made.
-type Mounted = (Weak<Mount>, Vec<u8>);
+struct Mounted {
+    mount: Weak<Mount>,
+    /// What it shows, or showed.
+    top: Weak<Inode>,
+    /// Where it was made.
+    path: Vec<u8>,
+}
 
 /// The folder that the image has at a path, or a numbered copy of it.
 fn of_image(path: &str, copy: Option<u16>) -> Option<Rc<Inode>> {
@@ -84,15 +89,19 @@ pub(super) fn offer_shared(mounts: &[service::Mount]) {
 }
 
 fn mounted(nth: usize) -> Option<Rc<Mount>> {
-    MOUNTED.borrow().get(&nth)?.0.upgrade().filter(|mount| mount.root().is_within(&root()))
+    MOUNTED.borrow().get(&nth)?.mount.upgrade().filter(|mount| mount.root().is_within(&root()))
 }
 
-/// Whether the innermost of the service's mounts that show an entry are all `spared`.
+/// Whether the innermost of the service's mounts that show an entry are all `spared`. To unmount one spares nothing more.
 pub fn is_spared(entry: &Rc<Dentry>) -> bool {
     let (boot, mounted) = (machine::boot(), MOUNTED.borrow());
     let decide = |above: Rc<Dentry>| {
-        let showing = mounted.iter().filter(|(_, (mount, _))| mount.upgrade().is_some_and(|it| it.root.is(&above)));
-        showing.map(|(nth, _)| boot.service.mounts[*nth].is_spared).min()
+        let all = mounted.iter().map(|(nth, it)| (boot.service.mounts[*nth].is_spared, it));
+        let showing = all.filter(|(is_spared, it)| match it.mount.upgrade() {
+            Some(mount) => mount.root.is(&above),
+            None => !is_spared && it.top.upgrade().is_some_and(|top| top.is(above.inode())),
+        });
+        showing.map(|(is_spared, _)| is_spared).min()
     };
     entry.ancestry().find_map(decide).unwrap_or(false)
 }
@@ -124,7 +133,7 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
     for (nth, wanted) in boot.service.mounts.iter().enumerate() {
         let failure = |error| format!("cannot mount {}: {error:?}", wanted.path);
         if let Some(old) = mounted(nth) {
-            let has_moved = MOUNTED.borrow()[&nth].1 != old.root().spell(&root());
+            let has_moved = MOUNTED.borrow()[&nth].path != old.root().spell(&root());
             if !has_started || !(has_moved || may_go_stale(wanted) && is_replaced(wanted, &old).map_err(failure)?) {
                 continue;
             }
@@ -138,7 +147,8 @@ pub fn mount_volumes(has_started: bool) -> core::result::Result<bool, String> {
             continue;
         }
         let mount = mount(wanted).map_err(failure)?;
-        MOUNTED.borrow_mut().insert(nth, (Rc::downgrade(&mount), mount.root().spell(&root())));
+        let (top, path) = (Rc::downgrade(mount.root.inode()), mount.root().spell(&root()));
+        MOUNTED.borrow_mut().insert(nth, Mounted { mount: Rc::downgrade(&mount), top, path });
     }
     if boot.service.read_only && put_off.is_empty() {
         root().mount.forbid_writes();

@@ -40,8 +40,7 @@ impl Side {
     }
 
     fn write(&self, done: usize, bytes: &[u8]) -> Result {
-        vfs::await_stalled_path(&self.open)?;
-        self.open.write(self.offset.map(|offset| offset + done as u64), &mut Reader::kernel(bytes))
+        self.open.write(self.offset.map(|offset| offset + done as u64), &mut Reader::for_program(bytes))
     }
 
     fn advance(&self, len: usize) -> Result<()> {
@@ -197,8 +196,10 @@ fn vmsplice(thread: &Thread, fd: i32, vectors: Ptr<IoVec>, count: usize, flags: 
     let (open, deadline_ns) = (thread.files().get(fd)?, deadline_ns(flags, &[])?);
     let pipe = pipe::of(&open).ok_or(Errno::EBADF)?;
     if !open.is_writable() {
-        return pipe.read(&mut Writer::vectored(vectors, count)?, deadline_ns);
+        let mut to = Writer::vectored(vectors, count)?;
+        return to.await_mapped().and_then(|()| pipe.read(&mut to, deadline_ns));
     }
     let mut from = Reader::vectored(vectors, count)?;
+    from.await_mapped()?;
     pipe.fill(deadline_ns, |room| from.read_vec(room).inspect(|bytes| open.note_spliced(bytes)))
 }

@@ -171,7 +171,6 @@ pub(super) fn set_fault(fault: DiskFault) {
     let end_ns = |awaited: Awaited| REQUESTS.moved_ns.get().max(clock::now()).saturating_add(awaited.takes_ns());
     REQUESTS.flushed_ns.update(|flushed_ns| flushed_ns.min(end_ns(Awaited::Flush)));
     end_flushes_by(end_ns(Awaited::Flush));
-    let mut last_ns = REQUESTS.flushed_ns.get().max(clock::now());
     for waiter in REQUESTS.waiting.borrow_mut().values_mut() {
         // One that waits for its turn looks again, and so meets the new fault too.
         let soonest_ns = if waiter.awaited == Awaited::Turn { clock::now() } else { end_ns(waiter.awaited) };
@@ -179,15 +178,22 @@ pub(super) fn set_fault(fault: DiskFault) {
             waiter.until_ns = soonest_ns;
             waiter.task.wake();
         }
-        last_ns = if waiter.awaited == Awaited::Other { last_ns } else { last_ns.max(waiter.until_ns) };
     }
-    REQUESTS.busy_until_ns.update(|until_ns| until_ns.min(last_ns));
-    REQUESTS.slow_until_ns.update(|until_ns| until_ns.min(last_ns));
+    shorten_busy();
     // What was due before is none of this fault's.
     REQUESTS.untold.iter().for_each(|untold| untold.set(0));
     durability::set_fault(fault);
     path_faults::set_disk_read_only(fault.is_read_only);
     REQUESTS.untold.iter().for_each(|untold| untold.set(u8::MAX));
+}
+
+/// Some requests now end sooner.
+fn shorten_busy() {
+    let waiting = REQUESTS.waiting.borrow();
+    let ends = waiting.values().filter(|it| it.awaited != Awaited::Other && it.until_ns != NEVER).map(|it| it.until_ns);
+    let last_ns = ends.fold(REQUESTS.flushed_ns.get().max(clock::now()), u64::max);
+    REQUESTS.busy_until_ns.update(|until_ns| until_ns.min(last_ns));
+    REQUESTS.slow_until_ns.update(|until_ns| until_ns.min(last_ns));
 }
 
 /// Those who wait for a path then look again.
@@ -199,10 +205,14 @@ pub(super) fn set_path_fault(path: &str, new: DiskFault) {
         waiter.until_ns = clock::now();
         waiter.task.wake();
     }
+    shorten_busy();
 }
 
-/// Waits until a time, or until the faults of paths change.
+/// Waits until a time, or until the faults of paths change. The request is in flight, unless it is stalled and has no end.
 pub fn await_path(until_ns: u64) -> Result<()> {
+    if until_ns != NEVER {
+        keep_busy_until(until_ns);
+    }
     wait(Awaited::Path, until_ns, drop).map(drop)
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A new mapping of a file that is not all in the member's cache starts *absent*, with no access on the host. A fault there ends a
 //! burst and fetches its page, and the cached pages around that are then opened. The kernel's own loads leave absent pages as they are,
-//! so a replay has the same ones. Code and the program's own file never wait for the disk.
+//! so a replay has the same ones, and a call that copies a program's data [fetches them first](await_mapped). Code and the program's own file never wait for the disk.
 //!
 //! With free computing a file's mapping starts absent anyway, and opens a block at a time, so that
 //! [its loads](super::file_pages) are known. A page that is absent only for that never asks the disk.
@@ -12,9 +12,9 @@
 use super::{
     AddressSpace, Region,
     census::{blocks_around, common},
-    fault, file_pages, page_floor, writes,
+    fault, file_pages, page_ceil, page_floor, writes,
 };
-use crate::{prelude::*, vfs};
+use crate::{machine, prelude::*, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_EXEC, SIGSEGV};
 use lockstep_platform::{Fault, meter};
@@ -135,6 +135,23 @@ impl AddressSpace {
         Ok(())
     }
 
+    fn unfetched_in(&self, range: &Range<usize>) -> Vec<Range<usize>> {
+        let pages = page_floor(range.start)..page_ceil(range.end);
+        let unfetched = self.unfetched.borrow();
+        if range.is_empty() {
+            Vec::new()
+        } else {
+            unfetched.overlapping(&pages).map(|run| common(run, &pages)).collect()
+        }
+    }
+
+    /// A call has read a range for its program, so the cache has that now.
+    pub(super) fn cache_loads_by_call(&self, range: &Range<usize>) {
+        for part in self.unfetched_in(range).iter().flat_map(|run| self.within(run)) {
+            part.file.iter().for_each(|file| vfs::read_mapped_ahead(file, &part.offsets()));
+        }
+    }
+
     /// Afterwards neither these pages nor the cached ones around them need the disk.
     fn fetch_from_disk(&self, part: &Region) -> Result<()> {
         part.file.iter().try_for_each(|file| vfs::fetch_mapped(file, &part.offsets()))?;
@@ -148,6 +165,18 @@ impl AddressSpace {
         }
         Ok(())
     }
+}
+
+/// Comes before a call copies from or to a program's buffers, so that the disk's faults meet the mapped pages among them.
+#[inline]
+pub fn await_mapped(buffers: &[Range<usize>]) -> Result<()> {
+    if machine::are_reads_sound() { Ok(()) } else { fetch_buffers(buffers).or(Err(Errno::EFAULT)) }
+}
+
+#[cold]
+fn fetch_buffers(buffers: &[Range<usize>]) -> Result<()> {
+    let space = AddressSpace::current();
+    buffers.iter().flat_map(|buffer| space.unfetched_in(buffer)).try_for_each(|run| space.fetch(&run))
 }
 
 /// Tells a fault at an absent page from any other. That must be done at once, since another thread may open the page.

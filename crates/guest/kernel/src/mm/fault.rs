@@ -1,7 +1,7 @@
 //! Page faults that the host reports, but that are the kernel's to serve or to explain.
 
 use super::{AddressSpace, Backing, Region, page_ceil, page_floor, space::in_view, view, writes};
-use crate::{cgroup::memory, prelude::*, process};
+use crate::{cgroup::memory, prelude::*, process, vfs::tree::durability};
 use core::ops::Range;
 use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, PROT_EXEC, PROT_NONE, SEGV_MAPERR, SIGBUS, SIGSEGV};
 use lockstep_platform::{Fault, HostError, host_failed, layout::GUEST_END, meter};
@@ -178,6 +178,7 @@ pub fn await_shared_pages(range: Range<usize>) {
         {
             admit_stores(piece);
             memory::await_room(&thread);
+            durability::await_owed(&thread);
         }
     }
 }
@@ -197,6 +198,7 @@ pub fn admitting_offered_loads(range: Range<usize>, load: &mut dyn FnMut() -> Re
     let outcome = admitting_loads(range.clone(), load)?;
     let (space, taken) = (in_view()?, range.start..range.start + outcome.unwrap_or(0));
     space.note_loads_by_call(&taken);
+    space.cache_loads_by_call(&taken);
     if !taken.is_empty() {
         space.charge_loads_by_call(&(page_floor(taken.start)..page_ceil(taken.end)));
     }

@@ -29,11 +29,12 @@ mod stack;
 mod telltales;
 mod twins;
 mod view;
+mod warming;
 mod window;
 mod wires;
 mod writes;
 
-pub use absent::{AT_ABSENT, note_absent, pass_absent};
+pub use absent::{AT_ABSENT, await_mapped, note_absent, pass_absent};
 pub use census::{Precision, held_bytes};
 pub use chores::do_chore;
 pub use extent::{Extent, overlap, parts};

@@ -164,6 +164,7 @@ fn take_step(step: Step) -> Result<()> {
         Step::Read(run) => run.step_by(PAGE).try_for_each(|page| Addr::new(page).read_vec(1).map(drop))?,
         Step::Finish(space, regions) => {
             regions.iter().try_for_each(|region| finish(&space, region))?;
+            space.is_cold.set(true);
             if space.folds.get().is_some() {
                 space.guard_watched();
             }

@@ -130,6 +130,8 @@ pub struct AddressSpace {
     pub(super) shared_runs: Cell<usize>,
     /// It has opened loose shared memory.
     pub(super) has_loose: Cell<bool>,
+    /// It has lost page tables, and has yet to be [warmed](super::warming).
+    pub(super) is_cold: Cell<bool>,
     /// What a replay has [borrowed](Self::lend) for its own code.
     pub(super) lent: RefCell<RangeSet<usize>>,
     pub(super) wires: RefCell<Wires>,
@@ -254,6 +256,7 @@ impl AddressSpace {
             unfetched: RefCell::default(),
             shared_runs: Cell::new(0),
             has_loose: Cell::new(false),
+            is_cold: Cell::new(false),
             lent: RefCell::default(),
             wires: RefCell::default(),
             generated,
@@ -622,15 +625,19 @@ pub(super) fn in_view() -> Option<Rc<AddressSpace>> {
     own.into_iter().chain(SPACES.borrow().iter().filter_map(Weak::upgrade)).find(|space| space.host.is_entered())
 }
 
-/// Points every mapping that follows the member's host files at those that it has now, after a freeze or in a new copy.
-pub(super) fn remap_shared() {
-    let is_moved = |region: &&Region| match &region.backing {
+pub(super) fn follows_host_files(region: &Region) -> bool {
+    match &region.backing {
         Backing::Zero => false,
         Backing::File(extent) => view::follows(region) && extent.pristine().is_none(),
         Backing::Shared(_) => true,
-    };
+    }
+}
+
+/// Points every mapping that follows the member's host files at those that it has now, after a freeze or in a new copy.
+pub(super) fn remap_shared() {
     for space in spaces() {
-        let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
+        let moved = space.regions_where(follows_host_files);
+        space.is_cold.set(true);
         // What is folded is presented when it is next used. To unfold it would lead to a folding, which parts shared pages.
         let is_on_host =
             |region: &Region| space.folded_views.borrow().gaps(&(region.start..region.end)).next().is_some();

@@ -14,7 +14,7 @@ use super::{
     AddressSpace, Backing, Extent, Region, census,
     extent::{Home, overlap},
     space::spaces,
-    telltales, writes,
+    telltales, warming, writes,
 };
 use crate::prelude::*;
 use core::ops::Range;
@@ -277,6 +277,7 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
         return Err(Errno::EFAULT);
     }
     let stored = space.stored.borrow().get(&page).map(|run| region.clipped(run).offsets());
+    let was_stored = stored.is_some();
     let opened = match stored {
         // Its neighbours keep their seals.
         Some(_) if !extent.sealed.borrow().is_empty() => {
@@ -295,6 +296,10 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
     }
     space.unguard(&range);
     space.protect_as_mapped(&range, region.protection)?;
+    if was_stored {
+        // Linux would still have these mapped.
+        warming::populate(&range, true);
+    }
     space.openings.update(|count| count + 1);
     Ok(range.end)
 }

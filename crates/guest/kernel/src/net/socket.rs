@@ -263,6 +263,7 @@ impl SocketFile {
     }
 
     pub fn send(&self, open: &OpenFile, message: Outgoing, data: &mut Reader) -> Result {
+        data.await_mapped()?;
         let sent = self.may_carry_faults().then(|| data.clone());
         let count = self.send_waiting(open, message, data)?;
         sent.into_iter().for_each(|data| self.note_sent(data, count));
@@ -314,6 +315,7 @@ impl SocketFile {
     }
 
     pub fn receive(&self, open: &OpenFile, flags: u32, data: &mut Writer) -> Result<Incoming> {
+        data.await_mapped()?;
         let received = self.receive_waiting(open, flags, data);
         self.note_read(received.as_ref().is_ok_and(|it| it.len > 0));
         received

@@ -265,6 +265,8 @@ pub struct Thread {
     pub memory_leeway: Cell<crate::cgroup::memory::Leeway>,
     /// It has been given a page for which a dying process has yet to make room.
     pub awaits_victim: Cell<bool>,
+    /// It has needed a stalled disk where it could not wait.
+    pub awaits_disk: Cell<bool>,
     /// Borrowed while the program runs.
     pub context: RefCell<UserContext>,
     /// It will not return to its program.
@@ -312,6 +314,7 @@ impl Thread {
                 memory_delay: Default::default(),
                 memory_leeway: Cell::default(),
                 awaits_victim: Cell::new(false),
+                awaits_disk: Cell::new(false),
                 context: from.context.into(),
                 ending: Cell::new(false),
                 stage: Cell::default(),

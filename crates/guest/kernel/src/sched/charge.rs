@@ -111,7 +111,7 @@ pub(super) fn is_free() -> bool {
 
 /// Whether charges come from the host's clock.
 #[inline]
-pub(super) fn is_measuring() -> bool {
+pub fn is_measuring() -> bool {
     !is_free() && !measured::is_following()
 }
 

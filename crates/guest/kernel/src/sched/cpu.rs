@@ -478,6 +478,7 @@ pub(super) fn resume(task: &Rc<Task>) {
     }
     CPUS.current.replace(Some(task.clone()));
     task.enter_space();
+    task.warm_space();
     charge::note_resumed(task);
     clock::note_rescheduled();
     let finished = task.fiber.borrow_mut().resume();

@@ -21,8 +21,8 @@ mod wait;
 pub use account::accounts;
 pub use burst::{End as BurstEnd, run as run_burst, settle};
 pub use charge::{
-    book_laps, note_timer_met, off_the_clock, off_the_clock_if_many, put_off_charge, resume_charge, start_charging,
-    throttle, unthrottled,
+    book_laps, is_measuring, note_timer_met, off_the_clock, off_the_clock_if_many, put_off_charge, resume_charge,
+    start_charging, throttle, unthrottled,
 };
 pub use cpu::{Demand, LONG_CHARGE_NS, busy_ns, cpu_ns, current, demand, end_expired_slices, end_slices};
 pub use cpu::{all_cpus, cpu_of, leave_forbidden_cpu, review_all_claims, review_claim, set_cpu_count};

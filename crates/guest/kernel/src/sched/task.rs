@@ -235,6 +235,13 @@ impl Task {
         }
     }
 
+    #[inline]
+    pub(super) fn warm_space(&self) {
+        if let Some(space) = &*self.space.borrow() {
+            space.warm();
+        }
+    }
+
     /// The object that this task runs for, such as its `Thread`.
     pub fn owner<T: Any>(&self) -> Option<Rc<T>> {
         self.owner.borrow().as_ref()?.upgrade()?.downcast().ok()

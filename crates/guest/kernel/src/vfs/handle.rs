@@ -80,14 +80,13 @@ pub fn await_faulty_disk(open: &OpenFile, offset: Option<u64>, len: usize) -> Re
     let Some(file) = handle.inode().regular().filter(|file| start < file.size() && len > 0) else { return Ok(()) };
     let range = start..start.saturating_add(len as u64).min(file.size());
     shared::note_request(handle.inode(), DiskRequest::Read);
-    path_faults::before_read(handle.path.as_last_seen(), || file.is_cached(&range))?;
-    if machine::are_reads_sound() || !handle.inode().volume.is_disk() { Ok(()) } else { file.fetch(&range) }
-}
-
-/// The same before it writes to one.
-pub fn await_stalled_path(open: &OpenFile) -> Result<()> {
-    let handle = open.downcast::<Handle>().filter(|handle| handle.inode().regular().is_some());
-    handle.map_or(Ok(()), |handle| path_faults::await_stalls(handle.path.as_last_seen(), DiskRequest::Change).map(drop))
+    let is_direct = open.has_flag(O_DIRECT);
+    path_faults::before_read(handle.path.as_last_seen(), || !is_direct && file.is_cached(&range))?;
+    match is_direct {
+        _ if machine::are_reads_sound() || !handle.inode().volume.is_disk() => Ok(()),
+        true => machine::read_disk(range.end - range.start),
+        false => file.fetch(&range),
+    }
 }
 
 impl Handle {
@@ -107,14 +106,16 @@ impl Handle {
 
     /// Waits for the disk, after which a range of the file outlasts a power loss.
     pub fn flush(&self, range: &Range<u64>, metadata: Metadata) -> Result<()> {
-        let must_fail = path_faults::before_flush(self.path.as_last_seen())?;
-        if self.inode().volume.is_shared() {
-            shared::note_flush(self.inode(), range, metadata);
-        }
+        let path = self.path.as_last_seen();
+        path_faults::require_writable(path)?;
         if !self.inode().volume.is_disk() {
-            return if must_fail { Err(Errno::EIO) } else { Ok(()) };
+            let fails = path_faults::await_flush(path)?;
+            if self.inode().volume.is_shared() {
+                shared::note_flush(self.inode(), range, metadata);
+            }
+            return if fails { Err(Errno::EIO) } else { Ok(()) };
         }
-        let flushed = durability::flush(self.inode(), range, metadata, must_fail);
+        let flushed = durability::flush(path, range, metadata);
         self.inode().regular().map_or(Ok(()), |file| file.errors.report(&self.heard_errors)).and(flushed)
     }
 
@@ -189,8 +190,8 @@ impl Handle {
         if from.remaining() == 0 {
             return Ok(0);
         }
-        path_faults::before_write(self.path.as_last_seen(), from.is_user())?;
-        let may_wait = from.is_user() && self.inode().volume.is_disk();
+        path_faults::before_write(self.path.as_last_seen(), from.may_wait())?;
+        let may_wait = from.may_wait() && self.inode().volume.is_disk();
         if may_wait {
             durability::await_room(from.remaining())?;
         }

@@ -5,7 +5,7 @@
 //! name is a whiteout, and a folder that hides those below it is opaque.
 
 use super::{
-    Dentry, Volume,
+    Dentry, Path, Volume, path_faults,
     tree::{
         Attributes, Body, Directory, Held, Inode, Listed, Name, Regular, durability,
         journal::{self, Assignment},
@@ -164,9 +164,10 @@ impl Layers {
 }
 
 /// Gives an entry, and each folder above it, an upper layer. It does nothing to an entry that has no layers.
-pub fn copy_up(dentry: &Rc<Dentry>, with_contents: bool) -> Result<()> {
+pub fn copy_up(path: &Path, with_contents: bool) -> Result<()> {
+    path_faults::before_copy_up(path, with_contents)?;
     let lacks_upper = |dentry: &Rc<Dentry>| dentry.layers().is_some_and(|layers| !layers.is_copied_up());
-    for dentry in dentry.ancestry().take_while(lacks_upper).collect::<Vec<_>>().iter().rev() {
+    for dentry in path.dentry.ancestry().take_while(lacks_upper).collect::<Vec<_>>().iter().rev() {
         let (layers, (parent, name)) = dentry.layers().zip(dentry.place()).ok_or(Errno::EROFS)?;
         let folder = parent.inode();
         let copy = copy_of(layers.top(), &folder.volume, with_contents)?;

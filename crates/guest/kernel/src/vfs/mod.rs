@@ -40,7 +40,7 @@ pub use calls::contents::{
 pub use capabilities::FileCapabilities;
 pub use context::Context;
 pub use dentry::Dentry;
-pub use handle::{await_current, await_faulty_disk, await_stalled_path};
+pub use handle::{await_current, await_faulty_disk};
 pub use leases::lease_command;
 pub use locks::{lock_command, table as lock_table};
 pub use mount::{Flags, Mount, MountNamespace, Options, Propagation};

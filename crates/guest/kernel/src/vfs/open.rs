@@ -71,7 +71,7 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
         check(&walk, &found, flags)?;
         break_leases(found.dentry.own_inode(), has(O_ACCMODE | O_TRUNC), !has(O_NONBLOCK))?;
         if has(O_ACCMODE | O_TRUNC) && found.inode().regular().is_some() {
-            layers::copy_up(&found.dentry, !has(O_TRUNC))?;
+            layers::copy_up(&found, !has(O_TRUNC))?;
         }
         let inode = found.inode();
         if let Some(file) = inode.regular().filter(|_| has(O_TRUNC)) {

@@ -54,7 +54,7 @@ impl Path {
     pub fn inode_to_change(&self) -> Result<&Rc<Inode>> {
         self.require_changeable()?;
         super::shared::sync(self.inode())?;
-        layers::copy_up(&self.dentry, true).map(|()| self.inode())
+        layers::copy_up(self, true).map(|()| self.inode())
     }
 
     pub fn stat(&self) -> Result<Stat> {

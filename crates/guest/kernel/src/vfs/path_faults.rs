@@ -1,13 +1,14 @@
 //! Faults of one file or folder, and a disk that has turned read-only.
 //!
 //! They act as a program's call comes in, above the disk's own conditions, so write-back and `sync` do not meet them.
+//! A request meets the faults of the place where its data is stored, by whichever name, mount or overlay it comes.
 
-use super::{Path, find_as_kernel, shared, tree::Regular};
+use super::{Credentials, Path, Walk, shared, tree::Regular};
 use crate::{
-    entropy, machine,
+    entropy, fs, machine,
     prelude::*,
     process,
-    sched::{NEVER, clock},
+    sched::{NEVER, clock, off_the_clock},
 };
 use core::ops::Range;
 use lockstep_device::{DiskFault, DiskRequest, FromGuest};
@@ -49,9 +50,14 @@ fn meet_those(file: &Path, request: DiskRequest, acts: fn(&DiskFault) -> bool) -
         return Vec::new();
     }
     let mut paths = Vec::from_iter(FAULTS.borrow().iter().filter(|(_, (fault, _))| acts(fault)).map(|it| it.0.clone()));
-    // The first also holds for a bind mount of it in any namespace, and the second for what is mounted below it.
-    let holds = |top: Path| file.dentry.is_within(&top.dentry) || file.is_within(&top);
-    paths.retain(|path| find_as_kernel(path.as_bytes()).is_ok_and(holds));
+    let (root, stored) = (fs::initial_namespace().root(), fs::stored_place(file, request == DiskRequest::Read));
+    paths.retain(|path| {
+        let mut walk = Walk::new(root.clone(), Credentials::KERNEL);
+        // A store through a mapping cannot wait.
+        walk.takes_leases = volume.is_shared();
+        walk.resolve(&root, path.as_bytes(), true)
+            .is_ok_and(|top| stored.iter().chain([file]).any(|place| holds(&top, place)) || has_link(&top, file))
+    });
     let tell = |path: &String| {
         let (mut faults, bit) = (FAULTS.borrow_mut(), 1 << request as u8);
         let (fault, untold) = faults.get_mut(path)?;
@@ -61,6 +67,17 @@ fn meet_those(file: &Path, request: DiskRequest, acts: fn(&DiskFault) -> bool) -
         Some(*fault)
     };
     paths.iter().filter_map(tell).collect()
+}
+
+/// The first also holds for a bind mount of it in any namespace, and the second for what is mounted below it.
+fn holds(top: &Path, file: &Path) -> bool {
+    file.dentry.is_within(&top.dentry) || file.is_within(top)
+}
+
+/// Whether a file has another name there.
+fn has_link(top: &Path, file: &Path) -> bool {
+    let inode = file.inode();
+    inode.regular().is_some() && inode.attributes().links > 1 && off_the_clock(|| top.inode().leads_to(inode))
 }
 
 /// Waits out stalls and delays, and then draws whether the request fails.
@@ -121,6 +138,26 @@ fn is_read_only(file: &Path) -> bool {
         || is_in_force && file.inode().volume.is_disk()
 }
 
+/// Whether a fault has taken all room anywhere.
+pub fn may_be_full() -> bool {
+    FAULTS.borrow().values().any(|(fault, _)| fault.is_full)
+}
+
+/// Comes before an overlay writes a copy to its upper layer, which it does with no wait.
+pub fn before_copy_up(path: &Path, with_contents: bool) -> Result<()> {
+    let lacks_upper = |entry: &Rc<super::Dentry>| entry.layers().is_some_and(|layers| !layers.is_copied_up());
+    if are_absent() || !lacks_upper(&path.dentry) {
+        return Ok(());
+    }
+    let has_data = with_contents && path.inode().regular().is_some_and(|file| file.next_data(0).is_some());
+    let makes_folder = path.dentry.ancestry().take_while(lacks_upper).any(|entry| entry.inode().is_directory());
+    match has_data {
+        _ if (has_data || makes_folder) && is_full(path) => Err(Errno::ENOSPC),
+        true => before_write(path, false),
+        false => Ok(()),
+    }
+}
+
 /// Whether a fault has taken all room there.
 #[inline]
 pub fn is_full(file: &Path) -> bool {
@@ -152,7 +189,7 @@ pub fn before_write(file: &Path, may_wait: bool) -> Result<()> {
 
 /// Says whether there was any. A request that is held meets no other path's fault, which may end before it goes on.
 #[inline]
-pub fn await_stalls(file: &Path, request: DiskRequest) -> Result<bool> {
+fn await_stalls(file: &Path, request: DiskRequest) -> Result<bool> {
     let mut was_held = false;
     while !are_absent() && !meet_those(file, request, |fault| fault.is_stalled).is_empty() {
         machine::await_path(NEVER)?;
@@ -166,10 +203,9 @@ pub fn await_write(file: &Path) -> Result<()> {
     if are_absent() { Ok(()) } else { require_served(file, DiskRequest::Write) }
 }
 
-/// Comes before a flush, and says whether that fails.
+/// Comes before a flush is given to the disk, and says whether it fails.
 #[inline]
-pub fn before_flush(file: &Path) -> Result<bool> {
-    require_writable(file)?;
+pub fn await_flush(file: &Path) -> Result<bool> {
     if are_absent() { Ok(false) } else { serve(file, DiskRequest::Flush) }
 }
 

@@ -30,6 +30,8 @@ pub struct Walk {
     pub(super) has_met_sdks_link: bool,
     /// It has followed a link such as those of `/proc/self/fd`.
     pub(super) has_met_portal: bool,
+    /// Otherwise it never waits, and sees shared volumes as they were last seen.
+    pub(super) takes_leases: bool,
 }
 
 /// A path resolved up to its last component, which may not exist.
@@ -50,7 +52,16 @@ impl Last {
 
 impl Walk {
     pub fn new(root: Path, who: Credentials) -> Self {
-        Self { root, who, limits: 0, links: 0, sees_stand_ins: true, has_met_sdks_link: false, has_met_portal: false }
+        Self {
+            root,
+            who,
+            limits: 0,
+            links: 0,
+            sees_stand_ins: true,
+            has_met_sdks_link: false,
+            has_met_portal: false,
+            takes_leases: true,
+        }
     }
 
     /// A walk by the calling thread.
@@ -104,7 +115,7 @@ impl Walk {
     /// Resolves all but the last component.
     pub fn last(&mut self, start: &Path, path: &[u8]) -> Result<Last> {
         let (folder, name, slash) = self.approach(start, path)?;
-        super::shared::sync(folder.inode())?;
+        self.sync(&folder)?;
         folder.inode().directory()?;
         if !name.is_empty() {
             self.who.require(folder.inode(), access::EXECUTE)?;
@@ -131,9 +142,13 @@ impl Walk {
         Ok((folder, last, path.ends_with(b"/")))
     }
 
+    fn sync(&self, path: &Path) -> Result<()> {
+        if self.takes_leases { super::shared::sync(path.inode()) } else { Ok(()) }
+    }
+
     /// Looks up one component, without following it.
     pub fn step(&self, folder: &Path, name: &[u8]) -> Result<Option<Path>> {
-        super::shared::sync(folder.inode())?;
+        self.sync(folder)?;
         folder.inode().directory()?;
         if name.is_empty() {
             return Ok(Some(folder.clone()));
@@ -149,7 +164,7 @@ impl Walk {
             Some(found) if self.limits & RESOLVE_NO_XDEV != 0 && !Rc::ptr_eq(&found.mount, &folder.mount) => {
                 Err(Errno::EXDEV)
             }
-            Some(found) => super::shared::sync(found.inode()).map(|()| Some(found)),
+            Some(found) => self.sync(&found).map(|()| Some(found)),
             None => Ok(None),
         }
     }

@@ -130,8 +130,10 @@ pub fn sync_mapped(open: &OpenFile, range: Range<u64>) -> Result<()> {
 /// Serves a shared mapping's first store to a page, and gives the pages that may now be stored to.
 pub fn admit_stores(open: &Rc<OpenFile>, page: u64) -> Result<Range<u64>> {
     // No such mapping is of a shared volume.
-    let inode = location_of(open).as_last_seen().inode().clone();
-    let pages = inode.regular().ok_or(Errno::EFAULT)?.admit_stores(&inode, page)?;
+    let path = location_of(open).as_last_seen().clone();
+    let (inode, file) = (path.inode(), path.inode().regular().ok_or(Errno::EFAULT)?);
+    path_faults::require_room(&path, file, || page..page + PAGE as u64)?;
+    let pages = file.admit_stores(inode, page, !path_faults::may_be_full())?;
     inode.touch();
     Ok(pages)
 }

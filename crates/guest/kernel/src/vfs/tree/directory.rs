@@ -154,6 +154,22 @@ impl Inode {
         }
     }
 
+    /// Whether this is a file, or has it somewhere below among the names that have been looked up or made.
+    pub fn leads_to(self: &Rc<Self>, file: &Self) -> bool {
+        let mut pending = vec![self.clone()];
+        while let Some(inode) = pending.pop() {
+            if inode.is(file) {
+                return true;
+            }
+            let Body::Directory(directory) = &inode.body else { continue };
+            pending.extend(directory.entries.borrow().values().filter_map(|entry| match entry {
+                Entry::Present(inode) => Some(inode.clone()),
+                _ => None,
+            }));
+        }
+        false
+    }
+
     /// What is made up depends on who asks, so with no thread running it gives `ESRCH`.
     fn generate(&self, generator: &dyn Generator, name: &[u8]) -> Result<Option<Rc<Self>>> {
         let made = match process::try_current() {

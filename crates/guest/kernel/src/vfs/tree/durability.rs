@@ -2,12 +2,15 @@
 //!
 //! The model is ext4 with its defaults, under Linux's write-back. No timer is armed, since it would cost
 //! warps: what has fallen due is done before anything else changes.
+//!
+//! A stalled disk makes nothing durable. What needs it waits: before the change if it can, or else at the end of its call.
 
 use super::{
     Inode, Quota, Regular, disk_clock,
     flushes::{self, Flush},
     held,
     journal::{self, Undo},
+    left_open,
     old_pages::{self, OldPages},
     unflushed::{Fate, Sent, Unflushed},
 };
@@ -15,16 +18,18 @@ use crate::{
     entropy, machine,
     mm::{Extent, pages_around},
     prelude::*,
+    process,
     sched::{NEVER, Timer, clock, off_the_clock},
     system::tuned,
     time::SECOND_NS,
+    vfs::{Path, path_faults},
 };
 use core::{cell::LazyCell, ops::Range};
 use lockstep_device::{DiskFault, DiskRequest};
 
 /// In the last part of [`expire_ns`], a file's write-back may have begun.
 const WRITING_NS: u64 = 10 * SECOND_NS;
-/// At most this share of the memory is held for a power loss.
+/// What is held for a power loss adds at most this share of the memory to the most that the files have taken.
 const HELD_SHARE: u64 = 5;
 /// What the seed draws from for each file.
 const FATES: [Fate; 7] =
@@ -45,11 +50,15 @@ struct Disk {
     files: RefCell<BTreeMap<(u64, u64), Weak<Inode>>>,
     /// Each with the cluster time at which it came up.
     chores: RefCell<VecDeque<(u64, Chore)>>,
+    /// Those that need a disk which is stalled.
+    put_off: RefCell<Vec<Chore>>,
     /// In cluster time.
     next_work_ns: Cell<u64>,
     dirty_bytes: Cell<u64>,
     /// What is in files that only the journal still holds.
     removed_bytes: Cell<u64>,
+    /// The most that files with names have held.
+    peak_bytes: Cell<u64>,
 }
 
 static DISK: Global<Disk> = Global::new(Disk {
@@ -61,9 +70,11 @@ static DISK: Global<Disk> = Global::new(Disk {
     is_frozen: Cell::new(false),
     files: RefCell::new(BTreeMap::new()),
     chores: RefCell::new(VecDeque::new()),
+    put_off: RefCell::new(Vec::new()),
     next_work_ns: Cell::new(NEVER),
     dirty_bytes: Cell::new(0),
     removed_bytes: Cell::new(0),
+    peak_bytes: Cell::new(0),
 });
 
 /// What follows when something is dropped. That can happen under any borrow, so it waits for [`catch_up`].
@@ -72,6 +83,8 @@ pub enum Chore {
     WriteBackReplacement(Weak<Inode>),
     /// Nobody can reach a file any more.
     Trim(Weak<Inode>),
+    /// An overlay has copied a file up.
+    Save(Weak<Inode>),
     /// An overlay has lost its last mount.
     SaveAll,
 }
@@ -126,15 +139,9 @@ impl Regular {
         Some(pending.unlist())
     }
 
-    /// Sends a range's dirty pages to the disk, if there are any. With `fails` it records an error.
-    fn send(&self, inode: &Rc<Inode>, range: &Range<u64>, fails: impl FnOnce() -> bool) -> Option<Sent> {
-        self.track(inode, |changes| {
-            let fails = changes.is_dirty_in(range).then(fails)?;
-            if fails {
-                self.errors.record();
-            }
-            Some(changes.write_back(&self.extent, range, fails))
-        })
+    /// Sends a range's dirty pages to the disk, if there are any.
+    fn send(&self, inode: &Rc<Inode>, range: &Range<u64>) -> Option<Sent> {
+        self.track(inode, |changes| changes.is_dirty_in(range).then(|| changes.write_back(&self.extent, range)))
     }
 
     /// Has the next store through a mapping make its page dirty again. As on ext4, those past the end are lost.
@@ -150,10 +157,15 @@ impl Regular {
         self.write_through(inode)
     }
 
-    /// The same, but pages that mappings have open stay so. Later stores to them are durable at once.
+    /// The same, but pages that mappings have open stay so. Stores to them are durable at once, until they are closed.
     fn write_through(&self, inode: &Rc<Inode>) -> bool {
         flushes::finish_for(inode);
-        self.send(inode, &WHOLE_FILE, fails).is_some_and(|sent| sent.reshapes)
+        let Some(mut sent) = self.send(inode, &WHOLE_FILE) else { return false };
+        if fails() {
+            self.errors.record();
+            self.track(inode, |changes| changes.fail(&mut sent));
+        }
+        sent.reshapes
     }
 
     pub fn is_dirty_in(&self, inode: &Rc<Inode>, range: &Range<u64>) -> bool {
@@ -164,7 +176,7 @@ impl Regular {
     pub(super) fn settle(&self, inode: &Rc<Inode>) -> Result<()> {
         self.watch_stores(&WHOLE_FILE);
         flushes::finish_for(inode);
-        let reshapes = self.send(inode, &WHOLE_FILE, || false).is_some_and(|sent| sent.reshapes);
+        let reshapes = self.send(inode, &WHOLE_FILE).is_some_and(|sent| sent.reshapes);
         journal::commit_to(if reshapes { journal::end() } else { inode.journaled_at.get() });
         self.track(inode, |changes| changes.evict(&self.extent, &WHOLE_FILE))
     }
@@ -172,12 +184,30 @@ impl Regular {
     /// Comes before a change that leaves the fate of the dirty pages to the journal. If that would commit later than
     /// they are due, they are written now, as Linux would have by then.
     pub(super) fn keep_deadline(&self, inode: &Rc<Inode>) {
+        if self.is_due_before_commit() && self.write_back(inode) {
+            journal::commit();
+        }
+    }
+
+    fn is_due_before_commit(&self) -> bool {
         let pending = self.pending.take();
         let due_ns = pending.as_ref().map_or(NEVER, |pending| pending.key.0);
         self.pending.set(pending);
-        if due_ns < disk_clock::now_ns() + journal::COMMIT_AFTER_NS && self.write_back(inode) {
-            journal::commit();
+        due_ns < disk_clock::now_ns() + journal::COMMIT_AFTER_NS
+    }
+
+    /// Whether the disk would have to write some of its pages before it is cut, trimmed or made a replacement.
+    fn is_being_written(&self, inode: &Inode) -> bool {
+        self.is_due_before_commit() || flushes::has_pages_of(inode)
+    }
+
+    /// Comes before a program changes the file's size, or makes a range a hole. It waits for a stalled disk if that needs it.
+    pub(super) fn await_reshaping(&self, inode: &Inode, cut: &Range<u64>) -> Result<()> {
+        if !DISK.is_stalled.get() || !inode.volume.is_disk() || process::try_current().is_none() {
+            return Ok(());
         }
+        let needs_disk = !self.can_undo(cut) || self.is_being_written(inode);
+        if needs_disk { machine::await_turn(DiskRequest::Change) } else { Ok(()) }
     }
 }
 
@@ -188,8 +218,10 @@ pub fn set_fault(fault: DiskFault) {
     Quota::disk().is_filled.set(fault.is_full && DISK.is_on.get());
     if DISK.is_stalled.replace(fault.is_stalled) != fault.is_stalled {
         // The disk has taken these, so those who wait for them are answered.
-        flushes::finish(flushes::count());
+        flushes::finish_by(NEVER);
+        left_open::close_by(NEVER);
         set_frozen(DISK.is_frozen.get());
+        DISK.put_off.take().into_iter().for_each(defer);
     }
     IS_WATCHED.set(fault.failing_writes > 0 && !fault.is_stalled);
     WATCH.set(if fault.is_stalled { aged_ns() } else { NEVER });
@@ -201,7 +233,7 @@ static IS_WATCHED: Global<Cell<bool>> = Global::new(Cell::new(false));
 static WATCH: Global<LazyCell<Timer>> = Global::new(LazyCell::new(|| {
     Timer::new(|| match DISK.is_stalled.get() {
         true if aged_ns() != NEVER => machine::note_disk_use(DiskRequest::Change),
-        _ => off_the_clock(catch_up),
+        _ => catch_up(),
     })
 }));
 
@@ -229,6 +261,36 @@ pub fn await_room(bytes: usize) -> Result<()> {
     } else {
         Ok(())
     }
+}
+
+/// Comes after a store has made pages dirty. That cannot wait, so its thread does afterwards.
+pub(super) fn note_stores() {
+    if DISK.is_stalled.get() && DISK.dirty_bytes.get() > most_dirty_bytes() {
+        owe_wait();
+    }
+}
+
+/// Says whether the disk is stalled, and then has the running thread [wait](await_owed) for it.
+pub(super) fn owe_wait() -> bool {
+    process::try_current().filter(|_| DISK.is_stalled.get()).inspect(|thread| thread.awaits_disk.set(true));
+    DISK.is_stalled.get()
+}
+
+/// Waits for a stalled disk, if a call or a store has needed it where it could not wait.
+#[inline]
+pub fn await_owed(thread: &Thread) {
+    if thread.awaits_disk.take() {
+        // A power loss ends the thread.
+        let _ = machine::await_turn(DiskRequest::Change);
+    }
+}
+
+/// Comes after each system call, since stores through mappings are unseen.
+#[inline]
+pub fn end_call(thread: &Thread) {
+    await_owed(thread);
+    catch_up();
+    left_open::close_by(clock::now());
 }
 
 /// What a power loss drops is not closed or unmounted, so it leaves no chore.
@@ -269,11 +331,11 @@ pub(super) fn expect_work_at(time_ns: u64) {
     }
 }
 
-/// Does what the disk would have done by now. Stores through mappings are unseen, so it is also called after each system call.
+/// Does what the disk would have done by now. Linux has threads for that, so no program pays.
 #[inline]
 pub fn catch_up() {
     if clock::now() >= DISK.next_work_ns.get() {
-        do_due_work();
+        off_the_clock(do_due_work);
     }
 }
 
@@ -288,13 +350,11 @@ fn do_due_work() {
     }
     finish_what_is_due();
     DISK.next_work_ns.set(aged_ns());
-    expect_work_at(flushes::due_ns().unwrap_or(NEVER));
+    expect_work_at(flushes::due_ns());
 }
 
 fn finish_what_is_due() {
-    while flushes::due_ns().is_some_and(|due_ns| due_ns <= disk_clock::cluster_ns()) {
-        flushes::finish(1);
-    }
+    flushes::finish_by(disk_clock::cluster_ns());
     let now_ns = disk_clock::now_ns();
     while journal::due_ns().is_some_and(|due_ns| due_ns <= now_ns) {
         journal::commit_oldest();
@@ -308,12 +368,18 @@ fn do_chore(chore: Chore) {
     match chore {
         Chore::WriteBackReplacement(inode) => inode.upgrade().iter().for_each(write_back_replacement),
         Chore::Trim(inode) => inode.upgrade().iter().for_each(trim),
+        Chore::Save(_) | Chore::SaveAll if DISK.is_stalled.get() => put_off(chore),
+        Chore::Save(inode) => inode.upgrade().iter().for_each(save),
         Chore::SaveAll => {
-            flushes::finish(flushes::count());
+            flushes::finish_oldest(flushes::count());
             listed_files().iter().for_each(|inode| _ = inode.regular().map(|file| file.write_back(inode)));
             journal::commit();
         }
     }
+}
+
+fn put_off(chore: Chore) {
+    DISK.put_off.borrow_mut().push(chore);
 }
 
 fn first_due_ns() -> u64 {
@@ -335,26 +401,37 @@ pub fn expire_ns() -> u64 {
     (tuned(|it| &it.dirty_expire_centisecs) + interval) * (SECOND_NS / 100) + 5 * SECOND_NS
 }
 
-fn most_dirty_bytes() -> u64 {
+pub(super) fn most_dirty_bytes() -> u64 {
     match tuned(|it| &it.dirty_bytes) {
         0 => Quota::memory().cap_bytes.get().saturating_mul(tuned(|it| &it.dirty_ratio)) / 100,
         bytes => bytes,
     }
 }
 
-/// The most memory that is held for a power loss.
+/// The most memory that is added for a power loss.
 pub(super) fn budget_bytes() -> u64 {
     Quota::memory().cap_bytes.get() / HELD_SHARE
 }
 
-/// Makes the oldest changes durable until the rest are within the budget.
-pub(super) fn make_room() {
-    let holds_too_much = || old_pages::bytes_in_use() + DISK.removed_bytes.get() > budget_bytes();
-    while holds_too_much() && journal::commit_oldest() {}
-    while (DISK.dirty_bytes.get() > most_dirty_bytes() || holds_too_much()) && first_due_ns() != NEVER {
-        // Closing them would have a program that stores all over a large file fault at nearly every store.
-        write_first(Regular::write_through);
+/// Makes the oldest changes durable until the rest are within the budget. To keep what is removed or cut takes no more memory.
+fn make_room() {
+    let used_bytes = Quota::disk().used_bytes.get();
+    DISK.peak_bytes.update(|peak| peak.max(used_bytes));
+    let most_held_bytes = budget_bytes() + (DISK.peak_bytes.get() - used_bytes);
+    let holds_too_much = || old_pages::bytes_in_use() + DISK.removed_bytes.get() > most_held_bytes;
+    let is_short = || DISK.dirty_bytes.get() > most_dirty_bytes() || holds_too_much();
+    if !is_short() || DISK.is_stalled.get() {
+        return;
     }
+    off_the_clock(|| {
+        while holds_too_much() && journal::commit_oldest() {}
+        while is_short() && first_due_ns() != NEVER {
+            write_first(|file, inode| {
+                left_open::note(inode, file);
+                file.write_through(inode)
+            });
+        }
+    });
 }
 
 pub(super) fn count_removed(before_bytes: u64, bytes: u64) {
@@ -369,16 +446,32 @@ pub enum Metadata {
     All,
 }
 
-/// Waits until a range of an inode is durable as it is now. A file's errors are recorded, for [`Errors::report`].
-pub fn flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata, must_fail: bool) -> Result<()> {
-    flush_with(Some(inode), must_fail, |flush, fails| {
-        let Some(file) = inode.regular() else { return !fails };
+/// Whether a flush commits the journal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Commits {
+    Never,
+    UnlessItFails,
+    Always,
+}
+
+/// Waits until a range of a file, or a folder, is durable as it is now. A file's errors are recorded, for [`Errors::report`].
+pub fn flush(path: &Path, range: &Range<u64>, metadata: Metadata) -> Result<()> {
+    let inode = &path.inode().clone();
+    flush_with(Some(path), |flush| {
+        let Some(file) = inode.regular() else { return Commits::UnlessItFails };
         file.watch_stores(range);
-        let sent = file.send(inode, range, || fails);
-        // Its time of last change is in the journal too.
-        let has_changed = sent.as_ref().is_some_and(|sent| sent.reshapes || metadata == Metadata::All);
-        sent.into_iter().for_each(|sent| flush.add(inode, sent));
-        has_changed || inode.journaled_at.get() > journal::start()
+        let commits = |sent: Sent| {
+            let commits = match sent {
+                // Its time of last change is in the journal too.
+                _ if sent.grows || metadata == Metadata::All => Commits::Always,
+                _ if sent.reshapes => Commits::UnlessItFails,
+                _ => Commits::Never,
+            };
+            flush.add(inode, sent);
+            commits
+        };
+        let commits = file.send(inode, range).map_or(Commits::Never, commits);
+        if inode.journaled_at.get() > journal::start() { Commits::Always } else { commits }
     })
 }
 
@@ -386,29 +479,35 @@ pub fn flush_all() -> Result<()> {
     crate::vfs::shared::note_flush_of_all();
     // It does their work, and in the time that this takes.
     DISK.chores.borrow_mut().retain(|(at_ns, chore)| !matches!(chore, Chore::SaveAll) || *at_ns < clock::now());
-    flush_with(None, false, |flush, fails| {
+    flush_with(None, |flush| {
         for inode in listed_files() {
             let Some(file) = inode.regular() else { continue };
             file.watch_stores(&WHOLE_FILE);
-            file.send(&inode, &WHOLE_FILE, || fails).into_iter().for_each(|sent| flush.add(&inode, sent));
+            file.send(&inode, &WHOLE_FILE).into_iter().for_each(|sent| flush.add(&inode, sent));
         }
-        true
+        Commits::Always
     })
 }
 
-/// `gather` is told whether the disk fails the flush. It adds the pages, and says whether the journal is committed.
-fn flush_with(only: Option<&Rc<Inode>>, must_fail: bool, gather: impl FnOnce(&mut Flush, bool) -> bool) -> Result<()> {
+/// `gather` adds the pages. That comes before any wait, so no fault makes a flush cover more.
+fn flush_with(only: Option<&Path>, gather: impl FnOnce(&mut Flush) -> Commits) -> Result<()> {
     require_power()?;
+    catch_up();
+    let mut flush = Flush::of(only.map(|path| &**path.inode()));
+    let commits = gather(&mut flush);
+    if commits != Commits::Never {
+        flush.commits_to = journal::end();
+        flushes::overtake_unawaited(&flush);
+    }
+    let id = flush.hold();
+    let must_fail = only.map_or(Ok(false), path_faults::await_flush)?;
     machine::await_turn(DiskRequest::Flush)?;
     catch_up();
-    let (mut flush, fails) = (Flush::default(), fails() || must_fail);
-    if gather(&mut flush, fails) {
-        flush.commits_to = journal::end();
-        flushes::overtake_unawaited(&flush, only);
+    let fails = fails() || must_fail;
+    if fails {
+        flushes::fail(id, commits == Commits::Always);
     }
-    let end_ns = machine::start_flush(flush.bytes());
-    flush.begin(end_ns);
-    machine::await_flush(end_ns)?;
+    machine::await_flush(flushes::start(id, machine::start_flush))?;
     if fails { Err(Errno::EIO) } else { Ok(()) }
 }
 
@@ -417,10 +516,17 @@ pub fn save_at_once(inode: &Rc<Inode>) -> Result<()> {
     require_power()?;
     let Some(file) = inode.regular().filter(|_| prepare(inode)) else { return Ok(()) };
     let heard = Cell::new(file.errors.past());
-    if file.write_back(inode) || inode.journaled_at.get() > journal::start() {
-        journal::commit();
+    match owe_wait() {
+        true => put_off(Chore::Save(Rc::downgrade(inode))),
+        false => save(inode),
     }
     file.errors.report(&heard)
+}
+
+fn save(inode: &Rc<Inode>) {
+    if inode.regular().is_some_and(|file| file.write_back(inode)) || inode.journaled_at.get() > journal::start() {
+        journal::commit();
+    }
 }
 
 pub(super) fn listed_files() -> Vec<Rc<Inode>> {
@@ -431,8 +537,13 @@ pub(super) fn listed_files() -> Vec<Rc<Inode>> {
 /// before the journal's next commit, if any of that still needs a block.
 pub(super) fn write_back_replacement(inode: &Rc<Inode>) {
     let Some(file) = inode.regular() else { return };
+    let state = || file.track(inode, |changes| (changes.size, changes.fills_holes()));
+    // What is written to an empty file is lost with the size that the journal gives it, so that needs no disk yet.
+    if DISK.is_stalled.get() && (file.is_being_written(inode) || matches!(state(), (1.., true))) {
+        return put_off(Chore::WriteBackReplacement(Rc::downgrade(inode)));
+    }
     file.keep_deadline(inode);
-    let (before, needs_blocks) = file.track(inode, |changes| (changes.size, changes.fills_holes()));
+    let (before, needs_blocks) = state();
     let is_preallocated = file.size() <= file.preallocated_to.get();
     if needs_blocks && !is_preallocated && file.write_back(inode) {
         flushes::note_unawaited(inode, before.next_multiple_of(PAGE as u64)..file.size());
@@ -462,6 +573,9 @@ pub fn start_write_back(inode: &Rc<Inode>) {
 /// A file that nobody can reach only comes back by a power loss, and without its dirty pages. Its room is free at once.
 fn trim(inode: &Rc<Inode>) {
     if let Some(file) = inode.regular().filter(|_| held::is_unreachable(inode)) {
+        if DISK.is_stalled.get() && file.is_being_written(inode) {
+            return put_off(Chore::Trim(Rc::downgrade(inode)));
+        }
         file.keep_deadline(inode);
         flushes::finish_for(inode);
         file.lose(Fate::Dropped, 0).expect("the store takes back what it held");
@@ -483,12 +597,13 @@ pub fn power_on() {
 pub fn power_off(lose_unsynced: Option<bool>) {
     catch_up();
     DISK.is_on.set(false);
+    DISK.put_off.take();
     DISK.losses.update(|count| count + 1);
     Quota::disk().is_filled.set(false);
     let lose_unsynced = lose_unsynced.or(DISK.is_stalled.get().then_some(true));
     // With many files, randomness for each would hardly ever give the two extremes.
     let loses_all = lose_unsynced.or_else(|| [Some(true), Some(false), None, None, None][entropy::below(5) as usize]);
-    flushes::finish(match loses_all {
+    flushes::finish_oldest(match loses_all {
         Some(true) => 0,
         None if flushes::count() > 0 => entropy::below(flushes::count() as u64 + 1) as usize,
         _ => flushes::count(),

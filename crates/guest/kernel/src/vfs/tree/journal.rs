@@ -102,7 +102,7 @@ pub(super) fn record(inode: &Inode, undo: Undo) {
 }
 
 fn push(undo: Undo) {
-    if CHANGES.borrow().len() == MAX_CHANGES {
+    while CHANGES.borrow().len() >= MAX_CHANGES && !durability::owe_wait() {
         commit_oldest();
     }
     CHANGES.borrow_mut().push_back((disk_clock::now_ns(), undo));

@@ -14,6 +14,7 @@ mod hard_links;
 mod held;
 mod inode;
 pub mod journal;
+mod left_open;
 mod lower;
 mod old_pages;
 mod quota;

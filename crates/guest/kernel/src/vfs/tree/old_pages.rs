@@ -52,6 +52,9 @@ impl Drop for Slot {
             SLOTS.free.take();
             SLOTS.count.set(0);
             SLOTS.pages.resize(0).expect("the store can have holes");
+        } else if SLOTS.free.borrow().len() as u64 * PAGE_BYTES > super::durability::budget_bytes() {
+            // A large file was cut, and its room may now be needed for others.
+            SLOTS.pages.discard(self.0..self.0 + PAGE_BYTES).expect("the store can have holes");
         }
     }
 }
@@ -109,7 +112,8 @@ impl OldPages {
     }
 
     pub fn append(&mut self, mut other: Self) {
-        self.0.append(&mut other.0);
+        // To merge takes time by the size of both.
+        if other.0.len() < self.0.len() { self.0.extend(other.0) } else { self.0.append(&mut other.0) }
     }
 
     /// Puts back what lies in a range, as far as the file's end.

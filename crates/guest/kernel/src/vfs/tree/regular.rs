@@ -7,13 +7,14 @@ use super::{
     flushes,
     journal::{self, Position, Undo},
     old_pages::OldPages,
-    unflushed::Fate,
+    unflushed::{Fate, Unflushed},
 };
 use crate::{
     cgroup::memory::{self, Charge, Kind, Request, Room},
     machine,
     mm::{Backing, Extent, overlap, pages_around, pages_inside},
     prelude::*,
+    sched,
     vfs::{Storage, shared},
 };
 use core::ops::Range;
@@ -23,6 +24,7 @@ use rangemap::RangeSet;
 
 /// A long write goes in pieces, so that write-back can keep up with it.
 const PIECE_BYTES: u64 = 1 << 20;
+const CUT_PIECE_BYTES: u64 = 16 << 20;
 const WRITE_SEALS: u32 = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 pub struct Regular {
@@ -189,9 +191,10 @@ impl Regular {
     }
 
     /// Serves a mapping's first store to a page, and gives the pages that may now be stored to.
-    pub fn admit_stores(&self, inode: &Rc<Inode>, page: u64) -> Result<Range<u64>> {
+    pub fn admit_stores(&self, inode: &Rc<Inode>, page: u64, may_open_ahead: bool) -> Result<Range<u64>> {
         require_power(inode)?;
-        let (needed, mut wanted) = (page..page + PAGE as u64, self.extent.pages_to_open(page));
+        let needed = page..page + PAGE as u64;
+        let mut wanted = if may_open_ahead { self.extent.pages_to_open(page) } else { needed.clone() };
         wanted.end = self.in_memory.as_ref().map_or(wanted.end, |charge| charge.end_ahead(&needed, wanted.end));
         let is_reserved = self.unreserved_bytes(&wanted) <= self.quota.free_bytes();
         let pages = if is_reserved { wanted } else { needed.clone() };
@@ -204,6 +207,7 @@ impl Regular {
         if durability::prepare(inode) {
             self.cache.note_change(&self.extent, &pages);
             self.track(inode, |changes| changes.note_write(&self.extent, &pages))?;
+            durability::note_stores();
         }
         self.extent.open(pages.clone())?;
         Ok(pages)
@@ -211,6 +215,7 @@ impl Regular {
 
     pub fn resize(&self, inode: &Rc<Inode>, size: u64) -> Result<()> {
         self.refuse_if_sealed(if size < self.size() { F_SEAL_SHRINK } else { 0 }, size)?;
+        self.await_reshaping(inode, &(size..Extent::BYTES))?;
         self.emptied_after.update(|before| if size == 0 { Some(durability::losses()) } else { before });
         self.reshape(inode, size..self.size().next_multiple_of(PAGE as u64).max(size), Some(size))?;
         self.release(size..Extent::BYTES);
@@ -228,6 +233,7 @@ impl Regular {
     /// Sets room aside without using memory for it.
     pub fn allocate(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
         self.refuse_if_sealed(0, range.end)?;
+        self.await_reshaping(inode, &(0..0))?;
         self.reserve_whole(&range)?;
         self.preallocated_to.update(|end| if range.start <= end { end.max(range.end) } else { end });
         if keep_size || range.end <= self.size() { Ok(()) } else { self.reshape(inode, 0..0, Some(range.end)) }
@@ -236,6 +242,7 @@ impl Regular {
     pub fn punch_hole(&self, inode: &Rc<Inode>, range: Range<u64>) -> Result<()> {
         self.refuse_if_sealed(WRITE_SEALS, 0)?;
         let range = overlap(&range, &durability::WHOLE_FILE);
+        self.await_reshaping(inode, &range)?;
         self.reshape(inode, range.clone(), None)?;
         self.release(range);
         Ok(())
@@ -244,9 +251,38 @@ impl Regular {
     /// Makes a range read as zeroes, and keeps room for it. It changes nothing if there is none.
     pub fn zero(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
         self.refuse_if_sealed(WRITE_SEALS, range.end)?;
+        self.await_reshaping(inode, &range)?;
         self.reserve_whole(&range)?;
         self.reshape(inode, range.clone(), None)?;
         self.allocate(inode, range, keep_size)
+    }
+
+    /// Whether a range's pages can be kept for a power loss once they are cut. Those of the base would need new memory.
+    pub(super) fn can_undo(&self, cut: &Range<u64>) -> bool {
+        cut.is_empty() || self.bytes_in(cut) <= durability::budget_bytes() + self.charged_bytes.get()
+    }
+
+    fn bytes_in(&self, range: &Range<u64>) -> u64 {
+        self.extent.data_in(range).iter().map(|data| data.end - data.start).sum()
+    }
+
+    /// Gives what the disk has of a range that is about to be cut. A large one is freed as it is copied, so it is never held twice.
+    fn keep_cut(&self, changes: &mut Unflushed, cut: &Range<u64>) -> Result<OldPages> {
+        if self.bytes_in(cut) <= CUT_PIECE_BYTES {
+            return changes.cut(&self.extent, cut, true);
+        }
+        // Linux would copy nothing.
+        sched::off_the_clock(|| {
+            let (mut kept, mut start) = (OldPages::default(), cut.start);
+            while start < cut.end {
+                let data_start = self.extent.next_data(start).map_or(cut.end, |data| data.start);
+                let piece = start..cut.end.min((data_start + 1).next_multiple_of(CUT_PIECE_BYTES));
+                kept.append(changes.cut(&self.extent, &piece, true)?);
+                self.extent.discard(piece.clone())?;
+                start = piece.end;
+            }
+            Ok(kept)
+        })
     }
 
     /// Makes a range a hole and perhaps changes the size, as one change in the journal.
@@ -260,11 +296,14 @@ impl Regular {
         self.keep_deadline(inode);
         flushes::finish_for(inode);
         self.cache.note_change(&self.extent, &cut);
-        let cut_bytes = || self.extent.data_in(&cut).iter().map(|data| data.end - data.start).sum::<u64>();
-        let can_undo = cut.is_empty() || cut_bytes() <= durability::budget_bytes();
+        let can_undo = self.can_undo(&cut);
         let undo = self.track(inode, |changes| {
             let size = changes.size;
-            let pages = if cut.is_empty() { OldPages::default() } else { changes.cut(&self.extent, &cut, can_undo)? };
+            let pages = match can_undo {
+                _ if cut.is_empty() => OldPages::default(),
+                true => self.keep_cut(changes, &cut)?,
+                false => changes.cut(&self.extent, &cut, false)?,
+            };
             apply()?;
             // A hole at the end may take the last page of an append, which then cannot carry the size.
             if new_size.is_some() || cut.end >= self.size() {
@@ -276,7 +315,6 @@ impl Regular {
         if !can_undo {
             journal::commit();
         }
-        durability::make_room();
         Ok(())
     }
 

@@ -56,11 +56,26 @@ pub struct Sent {
     ends: Vec<(Position, u64)>,
     /// It changes the file's size or blocks, which only a commit of the journal makes durable.
     pub reshapes: bool,
+    /// It changes the size, even if it fails.
+    pub grows: bool,
 }
 
 impl Sent {
     pub fn bytes(&self) -> u64 {
         bytes_in(self.runs.iter().cloned())
+    }
+
+    /// Gives up the pages that a later write-back has too, which then knows what the disk has for them.
+    pub fn leave_to(&mut self, heir: &mut Self) {
+        let mut own = RangeSet::from_iter(self.runs.drain(..));
+        for run in &heir.runs {
+            for part in parts(&own, run) {
+                heir.old.take(&part);
+                heir.old.append(self.old.take(&part));
+                own.remove(part);
+            }
+        }
+        self.runs.extend(own);
     }
 }
 
@@ -149,22 +164,29 @@ impl Unflushed {
         self.dirty.overlaps(&pages_around(range))
     }
 
-    /// Sends a range's dirty pages to the disk, which may fail them.
-    pub fn write_back(&mut self, extent: &Extent, range: &Range<u64>, fails: bool) -> Sent {
+    /// Sends a range's dirty pages to the disk.
+    pub fn write_back(&mut self, extent: &Extent, range: &Range<u64>) -> Sent {
         let (pages, size) = (pages_around(range), self.size);
-        let (mut runs, mut old) = (parts(&self.dirty, &pages), OldPages::default());
+        let runs = parts(&self.dirty, &pages);
         self.size = runs.last().map_or(size, |last| size.max(last.end.min(extent.size())));
         self.clean(&pages);
-        if fails {
-            self.failed.extend(runs.drain(..));
-        } else {
-            old = self.old.take(&pages);
-            // The disk still has these as they were.
-            parts(&self.failed, &pages).iter().for_each(|failed| self.old.append(old.take(failed)));
-        }
+        let mut old = self.old.take(&pages);
+        // The disk still has these as they were.
+        parts(&self.failed, &pages).iter().for_each(|failed| self.old.append(old.take(failed)));
         let ends = self.ends.drain(..self.ends.partition_point(|&(_, end)| end <= self.size)).collect();
-        let reshapes = self.size != size || old.bytes() != bytes_in(runs.iter().cloned());
-        Sent { runs, old, size, ends, reshapes }
+        let grows = self.size != size;
+        let reshapes = grows || old.bytes() != bytes_in(runs.iter().cloned());
+        Sent { runs, old, size, ends, reshapes, grows }
+    }
+
+    /// The disk has failed a write-back's pages. Some may have been written again since it began.
+    pub fn fail(&mut self, sent: &mut Sent) {
+        for run in sent.runs.drain(..) {
+            self.old.take(&run);
+            self.failed.extend(self.dirty.gaps(&run));
+        }
+        self.old.append(core::mem::take(&mut sent.old));
+        sent.reshapes = sent.grows;
     }
 
     /// Undoes a write-back that the disk never finished.
