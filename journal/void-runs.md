@@ -13,7 +13,7 @@ A run is void just if it missed a file that most hosts have, or its host was slo
 |---|---|
 | How does a miss in a listed folder reach the agent? | As a message of its own, once for each path, up to 32,768. Sending it as a lookup would make a file that the guest had removed look as if it had changed on the host. The agent ignores a path that it has seen. Comparing listings would close a host for any unrelated package. |
 | Is the run's own host still asked? | Yes, but only to decide about the host, and it answers as its guests would see the path. The plan was not to ask it, but a host must be asked to be opened again anyway. |
-| What if the host cannot be closed, since half are? | The run is void all the same, and after two such attempts those hosts are avoided. If the episode has lacked something on every host, as in a farm of mixed distributions, the verdict stands with a notice. Without that it would never get one. |
+| What if the host cannot be closed, since half are? | The run is void all the same, and after two such attempts those hosts are avoided. After three void attempts, as in a farm of mixed distributions, the verdict stands with a notice. The first version waited until every host had been tried, and [that never came](bugs/mixed-farm-gives-no-verdict-while-a-host-is-drained.md) while one was drained. |
 | Is `hidden` gone? | It now means only that a recording hid the file. A search's run that follows a judged run must not be void for that, or it would be so for ever. |
 | What of a branch's siblings? | They may have inherited its miss, so those that run are given up. One that has failed is left to be judged by its own lookups. |
 

@@ -1647,6 +1647,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [root-in-a-container-cannot-run-an-episode](root-in-a-container-cannot-run-an-episode.md) | Root in a container could not run an episode | hosts | wrong answer | fixed |
 | [run-counts-though-its-host-got-a-missing-file-meanwhile](run-counts-though-its-host-got-a-missing-file-meanwhile.md) | A run counted though its host got a missing file only meanwhile | hosts | wrong answer | fixed |
 | [stored-trunk-of-a-slow-host-goes-on-serving](stored-trunk-of-a-slow-host-goes-on-serving.md) | A stored trunk of a slow host went on serving | hosts | wrong answer | fixed |
+| [shrink-never-ends-once-a-missed-program-is-installed](shrink-never-ends-once-a-missed-program-is-installed.md) | `shrink` never ended once a missed program had been installed | hosts | hang | fixed |
+| [run-is-void-on-every-host-for-a-folder-that-cannot-be-listed](run-is-void-on-every-host-for-a-folder-that-cannot-be-listed.md) | A run was void on every host for a folder that could not be listed | hosts | hang | fixed |
+| [mixed-farm-gives-no-verdict-while-a-host-is-drained](mixed-farm-gives-no-verdict-while-a-host-is-drained.md) | A farm of mixed hosts gave no verdict while a host was drained | hosts | hang | fixed |
 | [full-disk-leaves-episodes-in-real-time](full-disk-leaves-episodes-in-real-time.md) | A full disk left episodes in real time | hosts | hang | fixed |
 | [boot-never-leaves-a-starved-host](boot-never-leaves-a-starved-host.md) | A boot never left a starved host | hosts | hang | fixed |
 | [host-is-closed-for-good-for-a-harmless-file](host-is-closed-for-good-for-a-harmless-file.md) | A host was closed for good for a harmless file | hosts | hang | fixed |

@@ -11,10 +11,12 @@ use crate::farm::{
 use itertools::Itertools;
 use lockstep_api::{Cause, ClusterId, Outcome, Record, Report, link::PartState, word};
 use lockstep_record::{Lookups, module_folder};
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 /// Of the files that one attempt lacked and most hosts have, its loss keeps this many.
 const MOST_LACKS: usize = 8;
+/// After so many void attempts, the last of them on other hosts if there were any, no host is likely to have all its files.
+const MOST_VOIDED: usize = 3;
 const TOO_MANY: &str = "it looked in vain for so many of its host's files that other hosts were asked for only some";
 
 type Then = fn(&Arc<Leader>, &mut Farm, ClusterId);
@@ -92,10 +94,8 @@ impl Leader {
         }
         let hosts = || cluster.parts.iter().map(|part| &part.host);
         let is_sound = |host: &String| farm.health.why_closed(host).is_none();
-        let is_doubted = rulings.iter().any(|(_, ruling)| matches!(ruling, Ruling::Doubted(_)));
-        if is_doubted && hosts().all(is_sound) && farm.has_tried_every_host(cluster) {
-            lacks.clear();
-        }
+        let voided = farm.lost_attempts(cluster).iter().filter(|loss| loss.of_sick_host).count();
+        let incurable = (voided >= MOST_VOIDED && hosts().all(is_sound)).then(|| std::mem::take(&mut lacks));
         rulings.extend(hosts().filter_map(|host| Some((host, farm.evidence.slow.get(host)?.clone()))));
         let earlier = farm.resumed_from(cluster);
         let unfit = |host: &String| farm.health.why_closed(host).filter(|finding| finding.flaw.sways_every_run());
@@ -105,7 +105,9 @@ impl Leader {
         match (closed.or_else(|| Some(lacks.first()?.1.clone())), cluster.origin.clone()) {
             (None, _) => {
                 let cut = cluster.lookups.iter().any(|(_, lookups)| lookups.is_cut).then(|| TOO_MANY.to_owned());
-                let notices = Vec::from_iter(doubts(rulings).into_iter().chain(cut));
+                let stands = |(_, why)| vec![format!("{why}; other attempts did no better, so this verdict stands")];
+                let doubts = incurable.into_iter().flatten().next().map_or_else(|| doubts(rulings), stands);
+                let notices = Vec::from_iter(doubts.into_iter().chain(cut));
                 farm.clusters.modify(id, |cluster| cluster.host_notices = notices);
             }
             (Some(reason), Origin::Caller { .. }) => {
@@ -169,13 +171,6 @@ impl Farm {
     /// Whether its job is to go on from a run that already has its verdict, as in a search, with the files that that saw.
     fn follows_earlier_run(&mut self, id: ClusterId) -> bool {
         self.job_of(id).is_none_or(|open| open.job.ancestor.is_some() || open.job.episode.follow.is_some())
-    }
-
-    /// Whether an episode has now run, and lacked some file, on every host that is not closed. None is then known to be right.
-    fn has_tried_every_host(&self, cluster: &Cluster) -> bool {
-        let earlier = self.lost_attempts(cluster).iter().filter(|loss| loss.of_sick_host).flat_map(|loss| &loss.hosts);
-        let tried = HashSet::<_>::from_iter(earlier.chain(cluster.parts.iter().map(|part| &part.host)));
-        self.hosts.iter().all(|(name, host)| tried.contains(name) || host.flaw.is_some() || !host.is_expected())
     }
 
     /// The hosts of a run's lost attempts, if it went on from a checkpoint. Its past is their work.

@@ -171,11 +171,24 @@ impl HostFiles {
         changed.map_or(Ok(()), |path| Err(format!("{} has changed on its host", as_path(path).display())))
     }
 
+    fn why_unlisted(&self, path: &[u8], seen: &Seen) -> Lookup {
+        let is_there = matches!(self.base.look(as_path(path)), Ok(Some(_)));
+        let folder = as_path(path).parent().map(|folder| folder.as_os_str().as_encoded_bytes());
+        if is_there && folder.is_some_and(|folder| self.stand_ins.contains_key(folder)) {
+            Lookup::Hidden
+        } else if is_there && !self.base.has_changed(as_path(path), false, seen.since) {
+            // Its guests may not list that folder, on any host.
+            Lookup::Found
+        } else {
+            Lookup::Absent
+        }
+    }
+
     pub fn lookups(&self) -> Lookups {
         let own = self.seen.iter().map(|(path, seen)| match seen.first {
             Some((None, _)) if self.stand_ins.contains_key(path) => (&path[..], Lookup::Hidden),
             Some((None, _)) => (&path[..], Lookup::Absent),
-            _ if seen.was_unlisted => (&path[..], Lookup::Absent),
+            _ if seen.was_unlisted => (&path[..], self.why_unlisted(path, seen)),
             _ => (&path[..], Lookup::Found),
         });
         let folders =
