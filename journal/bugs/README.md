@@ -55,7 +55,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
-| [loop-under-the-tests-load-passes](loop-under-the-tests-load-passes.md) | A crash loop that needs the tests' requests passes (narrowed) | verdicts | false pass | open |
 | [make-does-not-see-a-folders-time](make-does-not-see-a-folders-time.md) | `make` in a member does not see a folder's time | images | false pass | open |
 | [retry-says-fixed-of-a-bug-that-moves-silently](retry-says-fixed-of-a-bug-that-moves-silently.md) | `retry` says `fixed` of a bug that moves while no line does | searches | false pass | open |
 | [short-job-after-a-sleep-reads-short](short-job-after-a-sleep-reads-short.md) | A short job after a sleep reads short (open) | time | false pass | open |
@@ -88,6 +87,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
 | [action-that-stops-its-server-never-counts](action-that-stops-its-server-never-counts.md) | An action that stopped its server never counted | verdicts | wrong answer | fixed |
+| [loop-under-the-tests-load-passes](loop-under-the-tests-load-passes.md) | A crash loop that needed the tests' requests passed | verdicts | false pass | fixed |
 | [aimed-fault-that-meets-no-request-counts-as-tried](aimed-fault-that-meets-no-request-counts-as-tried.md) | A sweep passed though one kind of its aimed faults had never acted | verdicts | false pass | fixed |
 | [aimed-faults-choose-what-they-cannot-hit](aimed-faults-choose-what-they-cannot-hit.md) | Aimed faults chose what they could not hit | verdicts | wrong answer | fixed |
 | [aimed-kill-of-a-verdict-member-fails-before-its-restart](aimed-kill-of-a-verdict-member-fails-before-its-restart.md) | An aimed kill of a verdict member failed the run before its restart | verdicts | wrong answer | fixed |

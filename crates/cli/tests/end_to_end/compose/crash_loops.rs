@@ -134,6 +134,14 @@ fn a_slow_loop_with_a_fault_in_each_run_is_no_pass() {
 }
 
 #[test]
+fn a_loop_that_needs_the_tests_does_not_pass_for_a_random_fault_that_is_still_active() {
+    let app = "sleep 2; timeout 1 wget -qO/dev/null tests/hostname && exit 2; sleep 1d";
+    let scratch = app_and_tests(app, "httpd -h /etc; sleep 40");
+    let fault = "{at = '1s', disk = {member = 'app', flush = '1ms'}, drawn = true}";
+    scratch.ends(&with_faults(fault), "untried", "only after they had ended");
+}
+
+#[test]
 fn a_loop_that_needs_the_tests_is_not_cleared_by_their_end() {
     let app =
         "mkdir /lock && sync && sleep 1d; sleep 2; timeout 1 wget -qO/dev/null tests/hostname && exit 2; sleep 1d";

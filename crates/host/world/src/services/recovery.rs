@@ -167,9 +167,10 @@ impl World {
         })
     }
 
-    /// Why a recovery after the verdict would prove nothing, if a service is looping by itself.
+    /// Why a recovery after the verdict would prove nothing, if a service is looping. A client whose server a random fault
+    /// keeps down looks just like a server that crashes on every request.
     pub(super) fn own_loop(&self) -> Option<String> {
-        let (member, Errors { last_code, .. }) = self.errors().find(|(_, errors)| errors.loops_by_itself())?;
+        let (member, Errors { last_code, .. }) = self.looping().next()?;
         let name = &self.plan.names[usize::from(member)];
         Some(format!(
             "{name} keeps exiting with {last_code} while the verdict members run, and recovered only after they had ended: \

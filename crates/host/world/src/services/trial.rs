@@ -4,7 +4,7 @@
 //! What becomes of the others does not count.
 //!
 //! The verdict members have ended by then. A service may need them, or may crash only on their requests. So a trial can only
-//! fail a service that was looping by itself while they ran, and can only clear any other.
+//! fail a service that was looping by itself while they ran, and can only clear one whose errors the faults excuse.
 
 use super::{
     super::{life::Life, verdict::Failure},
