@@ -87,8 +87,8 @@ fn a_loop_after_a_drawn_fault_is_tried_with_the_faults_undone() {
     let scratch = project(services, &[]);
     let late = "{at = '1m', kill = 'tests', drawn = true}";
     for (fault, more, outcome, words) in [
-        ("kill = 'db'", "", "pass", ""),
-        ("partition = [['db'], ['client']]", "", "pass", ""),
+        ("kill = 'db'", "", "untried", "only after they had ended"),
+        ("partition = [['db'], ['client']]", "", "untried", "only after they had ended"),
         ("kill = 'db'", late, "untried", "the verdict came before the fault"),
         ("relaunch = 'locked'", "", "fail", "locked keeps exiting with 3"),
         ("relaunch = 'locked'", late, "fail", "locked keeps exiting with 3"),
