@@ -4,43 +4,22 @@ use crate::cache::{Cache, fixed_time};
 use lockstep_episode::{limits::MAX_FILES_BYTES, may_hold_credential, units::format_size};
 use std::{
     error::Error,
-    fs::{self, File},
+    fs::File,
     io::{self, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
-/// How long a copy serves before its server is asked again.
-const FRESH: Duration = Duration::from_hours(24);
 
-/// A copy is fresh only for the list of URLs with which it was fetched, since a new chart needs its repository's new index.
-pub async fn fetch(url: &str, list: &[String], cache: &Cache, tell: &dyn Fn(&str)) -> io::Result<PathBuf> {
-    let key = format!("url-{}", blake3::hash(url.as_bytes()));
-    let stamp = |copy: &Path| copy.with_file_name(format!("fetched-{}", blake3::hash(list.join(" ").as_bytes())));
-    let age = |copy: &Path| stamp(copy).metadata().ok()?.modified().ok()?.elapsed().ok();
-    let old = match cache.get(&key, |_| Err(io::ErrorKind::NotFound.into())) {
-        Ok(copy) if age(&copy).is_some_and(|age| age < FRESH) => return Ok(copy),
-        other => other.ok(),
-    };
+/// Its server is always asked, since only that knows what the URL holds today. The copy is found by its contents.
+pub async fn fetch(url: &str, cache: &Cache, tell: &dyn Fn(&str)) -> io::Result<PathBuf> {
     tell(&format!("Fetching {url}"));
-    let contents = match download(url).await {
-        Ok(contents) => contents,
-        Err(error) => {
-            let cause = std::iter::successors(Some(&*error), |cause| (*cause).source()).last().unwrap_or(&*error);
-            let failure = format!("cannot fetch {url}: {cause}");
-            let old = old.inspect(|_| tell(&format!("{failure}. Its copy from an earlier run is used")));
-            return old
-                .ok_or_else(|| io::Error::other(format!("{failure}\n help: check it in `urls` of [kubernetes]")));
-        }
-    };
-    let copy = cache.get(&key, |path| write(path, &contents))?;
-    if fs::read(&copy)? != contents {
-        let draft = tempfile::NamedTempFile::new_in(copy.parent().expect("it is in its entry"))?.into_temp_path();
-        fs::set_permissions(&draft, copy.metadata()?.permissions())?;
-        write(&draft, &contents).and_then(|()| Ok(draft.persist(&copy)?))?;
-    }
-    fs::write(stamp(&copy), url).map(|()| copy)
+    let contents = download(url).await.map_err(|error| {
+        let cause = std::iter::successors(Some(&*error), |cause| (*cause).source()).last().unwrap_or(&*error);
+        io::Error::other(format!("cannot fetch {url}: {cause}\n help: check it in `urls` of [kubernetes]"))
+    })?;
+    cache.get(&format!("url-{}", blake3::hash(&contents)), |path| write(path, &contents))
 }
 
 async fn download(url: &str) -> Result<Vec<u8>, Box<dyn Error>> {

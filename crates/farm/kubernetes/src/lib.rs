@@ -7,6 +7,7 @@ mod building;
 mod fetching;
 mod kind;
 mod kubeadm;
+mod layers;
 mod node_image;
 mod outside;
 mod patches;

@@ -168,3 +168,46 @@ async fn make_finds_the_same_files_stale_in_a_step_and_in_the_test_and_a_later_c
     assert_eq!(stages[0], stages[1]);
     assert!(stages[0][0] == stages[2][0] && stages[0][1] != stages[2][1]);
 }
+
+fn packed(files: &[(&str, &[u8])]) -> Vec<u8> {
+    let mut archive = tar::Builder::new(Vec::new());
+    for (name, contents) in files {
+        let mut header = tar::Header::new_gnu();
+        header.set_size(contents.len() as u64);
+        header.set_mode(0o644);
+        archive.append_data(&mut header, name, *contents).unwrap();
+    }
+    archive.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn only_a_new_layer_that_may_hold_a_certificate_is_newer_than_a_kept_boot() {
+    use sha2::{Digest, Sha256};
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    ["project", "images"].iter().for_each(|name| fs::create_dir(path(name)).unwrap());
+    fs::write(path("project/e.toml"), "test.command = ['test']\nkubernetes.images = ['app:1']").unwrap();
+    let newest_with = async |top: &[u8]| {
+        let layers = [&b"an old one: LS0tLS1CRUdJTi"[..], top].map(|contents| packed(&[("file", contents)]));
+        let ids = layers.each_ref().map(|layer| format!("sha256:{:x}", Sha256::digest(layer)));
+        let rootfs = serde_json::json!({ "type": "layers", "diff_ids": ids });
+        let config = serde_json::json!({ "architecture": "amd64", "os": "linux", "rootfs": rootfs }).to_string();
+        let list = br#"[{"Config": "config.json", "RepoTags": ["app:1"], "Layers": ["0", "1"]}]"#;
+        let parts =
+            [("manifest.json", &list[..]), ("config.json", config.as_bytes()), ("0", &layers[0]), ("1", &layers[1])];
+        fs::write(path("images/app.tar"), packed(&parts)).unwrap();
+        let episode = supplied(folder.path()).await;
+        let registry = episode.members.iter().find(|member| member.name == "registry").unwrap();
+        let times = registry.files.iter().filter_map(|file| match &file.source {
+            Source::Local(path) => path.metadata().unwrap().modified().ok(),
+            _ => None,
+        });
+        times.max().unwrap()
+    };
+    let first = newest_with(b"\x7fELF one").await;
+    assert_eq!(newest_with(b"\x7fELF another").await, first);
+    let before = SystemTime::now();
+    let second = newest_with(b"a new one: LS0tLS1CRUdJTi").await;
+    assert!(first <= before && before <= second);
+    assert_eq!(newest_with(b"a new one: LS0tLS1CRUdJTi").await, second);
+}

@@ -3,7 +3,7 @@
 use crate::{
     NODE_IMAGE, building,
     cache::{Cache, about, fixed_time},
-    fetching, listing, node_image, plan_of,
+    fetching, layers, listing, node_image, plan_of,
     staging::{self, InOrder, Times},
 };
 use lockstep_episode::{Episode, GuestFile, Member, Source};
@@ -26,7 +26,7 @@ use std::{
 static NODE_PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/lockstep-node"));
 /// The test gets these from the nodes' image, in place of its own.
 const TOOLS: [&str; 2] = ["kubectl", "helm"];
-/// A kept boot that is older than any of the test's files does not serve.
+/// A kept boot that is older than any of a late member's files does not serve.
 const DATE_MARK: &str = "/lockstep/date-mark";
 const PROGRAMS: &str = "/usr/local/bin";
 
@@ -40,6 +40,8 @@ pub struct Supplier<'a> {
     /// By their sources, each with whether it loses what git ignores.
     staged: HashMap<(PathBuf, bool), PathBuf>,
     staged_in_order: HashMap<Vec<(PathBuf, bool)>, InOrder>,
+    /// The copy of each URL. All episodes of one command get the same.
+    fetched: HashMap<String, PathBuf>,
     /// The builds that have run last, whose files the project has. The next episode may have the same.
     built: Vec<(Build, building::Outcome)>,
 }
@@ -89,6 +91,7 @@ impl<'a> Supplier<'a> {
             tell,
             staged: HashMap::new(),
             staged_in_order: HashMap::new(),
+            fetched: HashMap::new(),
             built: Vec::new(),
         }
     }
@@ -155,9 +158,13 @@ impl<'a> Supplier<'a> {
         self.built.iter().find(|(it, _)| it == build).map(|(_, outcome)| outcome)
     }
 
-    async fn give_outside(&self, test: &mut Member, outside: &Outside) -> io::Result<()> {
+    async fn give_outside(&mut self, test: &mut Member, outside: &Outside) -> io::Result<()> {
         for (nth, url) in outside.urls.iter().enumerate() {
-            give(test, &url_path(nth), fetching::fetch(url, &outside.urls, &self.lasting, self.tell).await?);
+            let copy = match self.fetched.entry(url.clone()) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new.insert(fetching::fetch(url, &self.lasting, self.tell).await?),
+            };
+            give(test, &url_path(nth), copy.clone());
         }
         if let Some(folder) = test.working_dir.as_ref().map(Path::new).filter(|_| !outside.builds.is_empty()) {
             let mut builds = BTreeMap::new();
@@ -182,12 +189,17 @@ impl<'a> Supplier<'a> {
                 Some(Plan::Node(_, node)) => self.give_software(member, &node.software, images).await?,
                 Some(Plan::Balancer(_)) => {}
                 Some(Plan::Registry(names)) => {
+                    let mut marks = Vec::new();
                     for (nth, name) in names.iter().enumerate() {
                         let Some(archive) = self.archive(name, images).await? else { continue };
+                        marks.extend(layers::date_marks(&archive, &self.lasting).map_err(about(name))?);
                         give(member, &archive_path(nth), archive);
                         if let Some(manifests) = images.manifests_of(name).await? {
                             give(member, &manifests_path(nth), with_fixed_time(manifests)?);
                         }
+                    }
+                    if let Some((_, newest)) = marks.into_iter().max() {
+                        give(member, DATE_MARK, newest);
                     }
                 }
                 Some(Plan::Test(_, test)) => {

@@ -44,7 +44,7 @@ fn changed() -> io::Error {
     io::Error::other("it changed while it was read\n help: try again")
 }
 
-fn may_hold_certificate(contents: &[u8]) -> bool {
+pub fn may_hold_certificate(contents: &[u8]) -> bool {
     // Any other file could be a key store, in which no pattern finds a certificate.
     let is_plain = contents.starts_with(b"\x7fELF") || str::from_utf8(contents).is_ok();
     !is_plain || may_hold_credential(contents)

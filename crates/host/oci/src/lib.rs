@@ -5,6 +5,7 @@ mod cache;
 mod named;
 mod tree;
 
+pub use archive::decompressed;
 pub use named::Images;
 
 use lockstep_episode::{DEFAULT_PATH, Member, Mount, Source, plain_path, plain_user};
