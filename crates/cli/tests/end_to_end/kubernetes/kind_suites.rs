@@ -77,6 +77,7 @@ fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
     scratch.write("bare.toml", "[kubernetes]").lockstep(&["check", "bare.toml", "--images", "project/app"]).exits(0);
     let _web = serve_web(&mut scratch);
     scratch.lockstep(&["run", "project/e2e.toml"]).exits(0);
+    assert_eq!(scratch.read("requests").lines().skip(1).count(), 3, "a command fetches each URL once");
     assert!(scratch.stdout("e2e", "test").contains("newer than Docker's image"));
 
     scratch.lockstep(&["run", "project/careless.toml"]).exits(1);
@@ -94,21 +95,15 @@ fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
         let mut broken = report["assertions"].as_array().unwrap().iter().filter(|it| it["broken"] == true);
         assert!(broken.any(|it| it["message"].as_str().unwrap().contains(cause)), "{branch}: {report}");
     }
-    assert_eq!(scratch.read("requests").lines().skip(1).count(), 3, "each URL is fetched once");
 
-    // A copy gives way to a newer one after a day, or when the list changes, but outlasts its server.
-    let copies = "find .cache/lockstep/kubernetes/images/url-* -type f";
-    let age = format!("{copies} -name 'fetched-*' -exec touch --date '25 hours ago' {{}} +");
-    let other_list = "sed -i 's/tiny-1.0.0.tgz/&?again/' project/cluster.toml";
-    for (change, served, kept) in [
-        (&*age, "echo second >", "second"),
-        (other_list, "echo third >", "third"),
-        ("true", "echo fourth >", "third"),
-        (&*age, "rm", "third"),
-    ] {
-        scratch.shell(&format!("{change}; {served} web/index.yaml"));
-        let checked = scratch.lockstep(&["check", "project/e2e.toml", "--images", "project/app"]).exits(0);
-        assert_eq!(checked.stderr.contains("from an earlier run"), served == "rm");
-        scratch.shell(&format!("{copies} -exec cat {{}} + | grep -a {kept}"));
+    // Each command asks again, and none falls back on an earlier copy.
+    let check = || scratch.lockstep(&["check", "project/e2e.toml", "--images", "project/app"]);
+    for served in ["second", "third"] {
+        scratch.write("web/index.yaml", served);
+        check().exits(0);
+        scratch.shell(&format!("grep -rx {served} .cache/lockstep/kubernetes/images/url-*"));
     }
+    scratch.shell("rm web/index.yaml");
+    let refused = check().exits(2);
+    assert!(refused.stderr.contains("cannot fetch http://charts.example:8080/index.yaml"), "{}", refused.stderr);
 }
