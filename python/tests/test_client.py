@@ -18,6 +18,7 @@ import redis
 
 from lockstep import Cluster, ClusterEnded, Farm, LockstepError, LogTimeout
 from lockstep.commands import background
+from lockstep.kubernetes import hit_pods
 
 boots: list[Cluster] = []
 
@@ -395,6 +396,18 @@ def test_an_old_prompt_does_not_end_a_wait(lockstep_farm: Farm, tmp_path: Path, 
         with pytest.raises(LogTimeout):
             cluster.wait_for_log("ready", within=10)
         assert [line.text for line in cluster.logs()] == ["ready", "broken"]
+
+
+@pytest.mark.parametrize("action", ["kill", "TERM"])
+def test_a_line_from_before_hit_pods_does_not_end_a_wait(lockstep_farm: Farm, tmp_path: Path, action: str) -> None:
+    (tmp_path / "hit-pods").write_text("#!/bin/sh\necho shop\n")
+    (tmp_path / "hit-pods").chmod(0o755)
+    episode = tmp_path / "episode.toml"
+    command = "['sh', '-c', 'echo ready; sleep 90; echo ready; sleep 1h']"
+    episode.write_text(f"[[member]]\nname = 'test'\ncommand = {command}\nfiles.'/lockstep/hit-pods' = 'hit-pods'")
+    with lockstep_farm.start(episode, until=60) as cluster:
+        assert hit_pods(cluster, "app=shop", action) == ["shop"]
+        assert cluster.wait_for_log("ready", within=60).at_ns > 60e9
 
 
 def test_an_old_line_does_not_end_a_wait(cluster: Cluster) -> None:

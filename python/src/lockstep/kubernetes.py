@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from .cluster import Cluster
+from .cluster import Cluster, nanoseconds
 
 _KUBECONFIG = "/var/lib/lockstep/kubeconfig"
 _INSTALL_SECONDS = 3600
@@ -54,4 +54,9 @@ def hit_pods(
 ) -> list[str]:
     """Aims a fault at the running pods that have some labels, and gives their names. It needs ``guest_faults``."""
     flags = [f"--{name}={value}" for name, value in [("namespace", namespace), ("most", most)] if value is not None]
-    return cluster.exec("test", ["/lockstep/hit-pods", *flags, "--", selector, action]).stdout.split()
+    cluster._since_ns = nanoseconds(cluster.now)
+    names = cluster.exec("test", ["/lockstep/hit-pods", *flags, "--", selector, action]).stdout.split()
+    # A pod may answer a signal while the command still runs. What answers any other fault comes later.
+    if action.islower():
+        cluster._since_ns = nanoseconds(cluster.now)
+    return names
