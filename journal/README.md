@@ -222,6 +222,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 
 - [The boundary of the user's machine](users-machine.md). Only the user's episode file can name their files or run a command, and Lockstep's own folders are never sent.
 - [A Kubernetes cluster as one table](kubernetes-table.md). A Kubernetes cluster is one table in the episode file, which expands to ordinary members.
+- [A node returns to what the cluster asks of it](nodes.md). A node outlasts faults of its disk, and a fault for a pod asks the pod's node.
 - [A node as an image](kubernetes-node-image.md). A node is an image that is built by unpacking packages, with no root and no install on the hosts.
 - [The stock cluster's images come unpacked](unpacked-images.md). The cluster's own images come unpacked, so that no node imports them at its boot. *Partly superseded by [kubernetes-node-image](kubernetes-node-image.md).*
 - [Leaving the cluster of shell scripts](leaving-the-shell-cluster.md). The table gained late nodes, upgrades and a pytest fixture, and then replaced the example's shell scripts.

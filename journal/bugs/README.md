@@ -854,11 +854,22 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [crashed-node-keeps-a-deleted-network-policy](crashed-node-keeps-a-deleted-network-policy.md) | A crashed node kept a deleted network policy | kubernetes | wrong answer | fixed |
+| [guaranteed-pod-makes-the-node-kill-its-own-init](guaranteed-pod-makes-the-node-kill-its-own-init.md) | A Guaranteed pod made the node kill its own init | kubernetes | wrong answer | fixed |
+| [kept-boot-is-older-than-a-certificate-in-an-image](kept-boot-is-older-than-a-certificate-in-an-image.md) | A kept boot was older than a certificate in a pod's image | kubernetes | wrong answer | fixed |
 | [killed-build-takes-an-images-name](killed-build-takes-an-images-name.md) | A kill during a build took the name off the user's image | kubernetes | loss | fixed |
 | [each-drops-a-cargo-target-that-shares-its-source](each-drops-a-cargo-target-that-shares-its-source.md) | `--each` dropped a Cargo target that shares its source | kubernetes | false pass | fixed |
 | [each-ignores-plain-go-tests-beside-a-ginkgo-suite](each-ignores-plain-go-tests-beside-a-ginkgo-suite.md) | `--each` ignored plain Go tests beside a Ginkgo suite | kubernetes | false pass | fixed |
 | [forks-of-pytest-miss-a-parameter-from-a-set-of-objects](forks-of-pytest-miss-a-parameter-from-a-set-of-objects.md) | Forks of pytest missed a parameter from a set of objects | kubernetes | false pass | fixed |
+| [minority-of-pods-hits-a-majority](minority-of-pods-hits-a-majority.md) | A minority of pods was a majority | kubernetes | wrong answer | fixed |
+| [never-pulled-image-is-missing-for-a-host-network-pod](never-pulled-image-is-missing-for-a-host-network-pod.md) | A never-pulled image was missing for a pod with the node's network | kubernetes | wrong answer | fixed |
+| [node-that-boots-with-a-full-disk-fails-the-run](node-that-boots-with-a-full-disk-fails-the-run.md) | A node that booted with a full disk failed the run | kubernetes | wrong answer | narrowed |
+| [old-copy-of-a-url-is-tested](old-copy-of-a-url-is-tested.md) | An old copy of a URL was tested | kubernetes | false pass | fixed |
 | [only-failed-runs-another-parameter-and-finds-no-failure](only-failed-runs-another-parameter-and-finds-no-failure.md) | `--only-failed` ran another parameter, and found no failure | kubernetes | false pass | fixed |
+| [pod-partition-after-a-boot-cuts-another-pod](pod-partition-after-a-boot-cuts-another-pod.md) | A partition of a pod just after a boot cut off another pod | kubernetes | false pass | fixed |
+| [pods-can-open-only-1024-files](pods-can-open-only-1024-files.md) | Pods could open only 1,024 files | kubernetes | wrong answer | fixed |
+| [power-loss-damages-a-never-pulled-image-for-good](power-loss-damages-a-never-pulled-image-for-good.md) | A power loss damaged a never-pulled image for good | kubernetes | loss | fixed |
+| [power-loss-in-a-pull-leaves-an-image-that-cannot-be-pulled](power-loss-in-a-pull-leaves-an-image-that-cannot-be-pulled.md) | A power loss in a pull left an image that could not be pulled | kubernetes | wrong answer | fixed |
 | [tracked-tests-vanish-when-git-refuses-the-checkout](tracked-tests-vanish-when-git-refuses-the-checkout.md) | Tracked tests vanished when git refused the checkout | kubernetes | false pass | fixed |
 | [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | kubernetes | false pass | fixed |
 | [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | kubernetes | false pass | fixed |
@@ -894,11 +905,14 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [time-before-1970-stops-a-test](time-before-1970-stops-a-test.md) | A time before 1970 stopped a test | kubernetes | wrong answer | fixed |
 | [url-is-never-fetched-again](url-is-never-fetched-again.md) | A URL that was in use was never fetched again | kubernetes | wrong answer | fixed |
 | [virtual-environment-behind-a-link-did-not-run](virtual-environment-behind-a-link-did-not-run.md) | A virtual environment behind a link did not run | kubernetes | wrong answer | fixed |
+| [wait-for-log-matches-a-line-from-before-hit-pods](wait-for-log-matches-a-line-from-before-hit-pods.md) | `wait_for_log` matched a line from before `hit_pods` | kubernetes | false pass | fixed |
 | [watch-fails-on-the-examples-old-etcd](watch-fails-on-the-examples-old-etcd.md) | Watches failed on the example's old etcd | kubernetes | wrong answer | fixed |
+| [wiped-control-plane-and-balancer-make-a-second-cluster](wiped-control-plane-and-balancer-make-a-second-cluster.md) | A wiped control plane and balancer made a second cluster | kubernetes | wrong answer | fixed |
 | [wiped-control-plane-makes-a-second-cluster](wiped-control-plane-makes-a-second-cluster.md) | A wiped control plane made a second cluster while the late ones were cut off | kubernetes | wrong answer | fixed |
 | [each-file-asked-python-where-it-lives](each-file-asked-python-where-it-lives.md) | A command took a third of a second for each file of a suite before it submitted any | kubernetes | slow | fixed |
 | [batch-counts-a-skipped-test-as-passed](batch-counts-a-skipped-test-as-passed.md) | A farm counted a skipped test as passed | kubernetes | lesser | fixed |
 | [clue-goes-by-the-exit-code-alone](clue-goes-by-the-exit-code-alone.md) | A finished job was named as a crash, and a server that kept exiting with 0 was not | kubernetes | lesser | fixed |
+| [wiped-node-gives-back-volumes-that-only-root-can-write](wiped-node-gives-back-volumes-that-only-root-can-write.md) | A wiped node gave back volumes that only root could write to | kubernetes | wrong answer | fixed |
 
 ## Images and uploads
 

@@ -131,7 +131,11 @@ fn all_kinds_of_fault_can_be_aimed_and_act_and_end_and_replay() {
 #[test]
 fn each_fault_for_pods_acts_as_kubernetes_and_the_pods_see_it_and_is_undone() {
     let (scratch, episode) = (Scratch::with_node_images(), repository("crates/cli/tests/kubernetes_pods/pods.toml"));
-    scratch.lockstep(&["run", episode.to_str().unwrap(), "--out", "out"]).exits(0);
+    // What a node does after a fault is asked of the same boot.
+    let [image, recovery] = ["image.sh", "recovery.toml"].map(|name| episode.with_file_name(name));
+    scratch.shell(&format!("mkdir images && bash {image:?} > images/app.tar"));
+    let [episode, recovery] = [&episode, &recovery].map(|path| path.to_str().unwrap());
+    scratch.lockstep(&["run", episode, recovery, "--images", "images", "--out", "out"]).exits(0);
     let named =
         scratch.record("pods").events.into_iter().filter(|it| it.text.ends_with(" pod default/db-0 on kind-worker"));
     assert_eq!(named.count(), 11);
@@ -141,7 +145,13 @@ fn each_fault_for_pods_acts_as_kubernetes_and_the_pods_see_it_and_is_undone() {
 fn a_fault_for_pods_must_meet_a_packet_or_an_unfrozen_pod_and_its_end_restores_what_was_there() {
     let (scratch, episode) = (Scratch::with_node_images(), repository("crates/cli/tests/kubernetes_pods/idle.toml"));
     scratch.lockstep(&["run", episode.to_str().unwrap(), "--out", "out"]).exits(1);
-    for (branch, why) in [("quiet", "no packet met it"), ("unended", "had met a packet"), ("twice", "was not frozen")] {
+    for (branch, why) in [
+        ("quiet", "no packet met it"),
+        ("unended", "had met a packet"),
+        ("twice", "was not frozen"),
+        ("booted", "no running sandbox"),
+        ("booted-peer", "no running sandbox"),
+    ] {
         let report = scratch.report(&format!("idle.{branch}"));
         assert!(report["outcome"] == "incomplete" && report["reason"].as_str().unwrap().contains(why), "{report}");
     }

@@ -152,6 +152,9 @@ fn a_wiped_control_plane_keeps_its_files_and_makes_no_second_cluster_while_a_lat
         echo 'restart = \"kind-control-plane\"' > /run/lockstep/fault
         sleep 60
         on test -s /var/lib/kubelet/config.json
+        on test ! -e /etc/kubernetes/pki/ca.crt
+        echo 'wipe = \"kind-external-load-balancer\"' > /run/lockstep/fault
+        sleep 20
         on test ! -e /etc/kubernetes/pki/ca.crt";
     let cluster = "control_planes = 2\nstart = { kind-control-plane2 = '30m' }
         files = { '/var/lib/kubelet/config.json' = 'docker.json' }";

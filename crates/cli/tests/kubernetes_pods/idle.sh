@@ -28,6 +28,15 @@ twice)
     soon not ready
     ask "action = 'freeze'" 'seed = 1'
     ;;
+booted*)
+    # The API server still has the addresses from before the boot.
+    echo 'restart = "kind-worker"' > /run/lockstep/fault
+    sleep 0.1
+    /run/lockstep/exec kind-worker sh -c 'until test -e /run/containerd/containerd.sock; do sleep 0.01; done'
+    line="labels = '$index=0'"
+    if grep -q peer /run/lockstep/branch; then line="labels = 'k8s-app=kube-dns', peers = 'app=db'"; fi
+    echo "pods = { action = 'partition', $line }" > /run/lockstep/fault
+    ;;
 restores)
     uid=$(field pod/db-0 .metadata.uid)
     ask "action = 'link', latency = '10ms'"

@@ -30,6 +30,8 @@ pub const RELEASED_PROGRAMS: [&str; 7] =
     ["kubeadm", "kubelet", "kubectl", "kube-proxy", "kube-apiserver", "kube-controller-manager", "kube-scheduler"];
 /// It holds a member's [`Plan`], as JSON.
 pub const PLAN_VARIABLE: &str = "LOCKSTEP_NODE_PLAN";
+/// The agent sets it for a member with a plan, in that member's very first boot. A blank disk may also be a wiped one.
+pub const FIRST_BOOT_VARIABLE: &str = "LOCKSTEP_NODE_FIRST_BOOT";
 /// Where nodes and the test have the administrator's credentials.
 pub const KUBECONFIG: &str = "/var/lib/lockstep/kubeconfig";
 /// The folder of a node's image that is the one layer of all the cluster's own images.

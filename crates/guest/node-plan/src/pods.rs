@@ -1,7 +1,7 @@
 //! What the agent asks of the program, to carry out a fault for pods. The test finds the pods, and their nodes hit them.
 
 use serde::{Deserialize, Serialize};
-use std::net::IpAddr;
+use std::{collections::BTreeMap, net::IpAddr};
 
 /// The argument after this is an [`Errand`], as JSON.
 pub const FLAG: &str = "--pods";
@@ -49,11 +49,17 @@ pub enum Errand {
         by_ns: i64,
     },
     /// Drops a share of the packets between these addresses and the far ones, in a table of this number.
+    /// It fails unless this pod has the addresses.
     Drop {
         table: u32,
+        uid: String,
         addresses: Vec<IpAddr>,
         far: Far,
         share: f64,
+    },
+    /// Fails unless each of these has its addresses.
+    Confirm {
+        sandboxes: Vec<Sandbox>,
     },
     /// Removes such a table, and may print [`MET`].
     Pass {
@@ -77,11 +83,21 @@ pub enum Far {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Found {
-    /// In the order of their namespaces and names.
+    /// In the order of their namespaces and names, and without those that may have been replaced already.
     pub pods: Vec<Pod>,
     pub peers: Vec<IpAddr>,
+    /// Those of the peers that have networks of their own, by their nodes.
+    #[serde(default)]
+    pub peers_sandboxes: BTreeMap<String, Vec<Sandbox>>,
     /// The names of such nodes.
     pub cordoned: Vec<String>,
+}
+
+/// A pod's network, as the API server has last heard of it. A node that boots hands its addresses out afresh.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sandbox {
+    pub uid: String,
+    pub addresses: Vec<IpAddr>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,11 +2,13 @@
 
 use crate::{credentials, programs};
 use anyhow::{Context, Result};
-use lockstep_node_plan::{API_PORT, Cluster, PROGRAM};
-use std::{fs, os::unix::process::CommandExt, process::Command};
+use lockstep_node_plan::{API_PORT, Cluster, FIRST_BOOT_VARIABLE, PROGRAM};
+use std::{env, fs, os::unix::process::CommandExt, path::Path, process::Command};
 
 const CONFIG: &str = "/run/haproxy.cfg";
 pub const WITNESS_FLAG: &str = "--witness";
+/// It is there unless the disk has been wiped, after which the balancer cannot tell what it has seen.
+const WATCHING: &str = "/var/lib/lockstep/watching";
 /// It is there once the cluster has been made.
 const SEEN: &str = "/var/lib/lockstep/seen";
 
@@ -27,7 +29,11 @@ listen api
         String::from_iter(servers)
     );
     programs::write(CONFIG, config)?;
-    if !cluster.late_control_planes.is_empty() && !fs::exists(SEEN)? {
+    if !cluster.late_control_planes.is_empty() && env::var_os(FIRST_BOOT_VARIABLE).is_some() {
+        programs::write(WATCHING, "")?;
+        rustix::fs::sync();
+    }
+    if Path::new(WATCHING).exists() && !fs::exists(SEEN)? {
         Command::new(PROGRAM).arg(WITNESS_FLAG).spawn().context("cannot start the witness")?;
     }
     Err(programs::command("haproxy", &["-db", "-f", CONFIG]).as_std_mut().exec()).context("cannot run `haproxy`")

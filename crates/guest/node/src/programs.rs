@@ -40,9 +40,12 @@ pub async fn ask(command: &mut Command, input: &[u8]) -> Result<String> {
     Ok(String::from_utf8_lossy(&output.stdout).into())
 }
 
-/// Neither a reader nor a power loss finds a part of it.
+/// Neither a reader nor a power loss finds a part of it. One that is right already needs no room on the disk.
 pub fn write(path: impl AsRef<Path>, contents: impl AsRef<[u8]>) -> Result<()> {
     let (path, draft) = (path.as_ref(), path.as_ref().with_added_extension("new"));
+    if fs::read(path).is_ok_and(|old| old == contents.as_ref()) {
+        return Ok(());
+    }
     let write = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut file = File::create(&draft)?;

@@ -235,6 +235,9 @@ impl World {
         if episode.duration_ns.is_some() || spec.service.is_some() {
             env.insert("ANTITHESIS_STOP_FAULTS".to_owned(), format!("{}/stop_faults", lockstep_device::SDK_FOLDER));
         }
+        if env.contains_key(lockstep_node_plan::PLAN_VARIABLE) && self.lives[usize::from(index)].restarts() == 0 {
+            env.insert(lockstep_node_plan::FIRST_BOOT_VARIABLE.to_owned(), "1".to_owned());
+        }
         // A member with a later `start` is meant to come later.
         let later_ns = episode.members.iter().map(|other| other.start_ns).filter(|start_ns| *start_ns > at_ns);
         let skew_ns = later_ns.map(|start_ns| (start_ns - at_ns) / 2).fold(MOST_SKEW_NS, u64::min);

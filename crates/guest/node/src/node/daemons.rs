@@ -1,9 +1,10 @@
 //! containerd and the kubelet, which start again a second after they end.
 
-use super::{logind, plugin};
+use super::{has_joined, logind, plugin, pulling};
 use crate::{programs, registry};
 use anyhow::{Context, Result};
 use lockstep_node_plan::{Cluster, Mirror, Node};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use std::{fs, path::Path, time::Duration};
 use tokio::{net::UnixStream, process::Command, time::sleep};
@@ -13,7 +14,15 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 const BOOT_POLL: Duration = Duration::from_millis(100);
 const KUBELET_CONFIG: &str = "/var/lib/kubelet/config.yaml";
 const KUBELET_FLAGS: &str = "/var/lib/kubelet/kubeadm-flags.env";
-pub const MIRRORS: &str = "/etc/containerd/certs.d";
+pub const CONTAINERD_SOCKET: &str = "/run/containerd/containerd.sock";
+const MIRRORS: &str = "/etc/containerd/certs.d";
+
+/// Gives this program, and so all that it starts, what containerd's unit sets. Pods inherit the limit on open files.
+pub fn take_limits() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(fs::write("/proc/self/oom_score_adj", "-999")?)
+}
 
 pub fn configure_containerd(cluster: &Cluster, node: &Node, sandbox_image: &str) -> Result<()> {
     let plugins = plugin::FOLDER;
@@ -47,7 +56,7 @@ registry.config_path = "{MIRRORS}"
 }
 
 pub async fn await_containerd() {
-    while UnixStream::connect("/run/containerd/containerd.sock").await.is_err() {
+    while UnixStream::connect(CONTAINERD_SOCKET).await.is_err() {
         sleep(BOOT_POLL).await;
     }
 }
@@ -68,10 +77,12 @@ pub async fn keep_containerd() -> Result<()> {
 
 pub async fn keep_kubelet() -> Result<()> {
     await_containerd().await;
+    let mut may_lack_blobs = has_joined();
     loop {
         while ![KUBELET_CONFIG, KUBELET_FLAGS].iter().all(|path| Path::new(path).exists()) {
             sleep(BOOT_POLL).await;
         }
+        may_lack_blobs = may_lack_blobs && pulling::forget_lost_blobs().await.is_err();
         run_once("the kubelet", kubelet()).await;
     }
 }

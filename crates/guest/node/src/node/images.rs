@@ -1,13 +1,12 @@
 //! The cluster's own images. They share one layer, which the node's image has unpacked, so no node hashes or copies it.
 
-use super::{daemons::MIRRORS, joining::INIT_CONFIG, releases};
+use super::{joining::INIT_CONFIG, releases};
 use crate::{
     gaps,
     programs::{self, ask, command},
     registry::{descriptor, digest, manifest},
 };
 use anyhow::{Context, Result};
-use k8s_openapi::api::core::v1::Pod;
 use lockstep_node_plan::{Node, SHELL_IMAGE, SYSTEM_LAYER, system_image_path};
 use oci_spec::distribution::Reference;
 use serde::{Deserialize, Serialize};
@@ -42,7 +41,7 @@ impl Notes {
     }
 }
 
-async fn ctr(arguments: &[&str], input: &[u8]) -> Result<String> {
+pub async fn ctr(arguments: &[&str], input: &[u8]) -> Result<String> {
     ask(command("ctr", &["--namespace", "k8s.io"]).args(arguments), input).await
 }
 
@@ -172,16 +171,4 @@ fn archive(names: &[&str], layers: &[&str]) -> Result<Vec<u8>> {
         archive.append_data(&mut header, path, text.as_bytes())?;
     }
     Ok(archive.into_inner()?)
-}
-
-/// Gets the images that the kubelet may not pull for a pod, which `kind load` would have put on every node.
-pub async fn load_for(pod: &Pod) {
-    let containers = pod.spec.iter().flat_map(|spec| spec.init_containers.iter().flatten().chain(&spec.containers));
-    let unpulled = containers.filter(|container| container.image_pull_policy.as_deref() == Some("Never"));
-    for name in unpulled.filter_map(|container| container.image.as_ref()?.parse::<Reference>().ok()) {
-        // The kubelet reports an image that the run lacks.
-        if ctr(&["images", "pull", "--hosts-dir", MIRRORS, &name.whole()], b"").await.is_ok() {
-            rustix::fs::sync();
-        }
-    }
 }

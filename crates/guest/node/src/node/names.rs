@@ -1,5 +1,6 @@
 //! Lets pods look up the episode's members.
 
+use super::despite_disk;
 use crate::{api::PAUSE, programs};
 use anyhow::{Context, Result};
 use k8s_openapi::api::{
@@ -19,7 +20,7 @@ const MEMBERS_NAME_SERVER: (Ipv4Addr, u16) = (Ipv4Addr::new(127, 0, 0, 53), 53);
 
 /// Passes queries that reach the node's address on to that server.
 pub async fn relay(address: Ipv4Addr) -> Result<()> {
-    programs::write(PODS_RESOLV_CONF, format!("nameserver {address}\n"))?;
+    despite_disk(async || programs::write(PODS_RESOLV_CONF, format!("nameserver {address}\n"))).await?;
     let (socket, mut packet) = (UdpSocket::bind((address, 53)).await?, [0; 4096]);
     loop {
         let mut pass_one = async || {

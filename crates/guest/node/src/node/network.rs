@@ -1,6 +1,6 @@
 //! The pods' network, as kind's is: each pod has a link to its node, which routes.
 
-use super::{RUN, plugin};
+use super::{RUN, despite_disk, plugin};
 use crate::{
     api::Watched,
     programs::{self, ask, command},
@@ -72,7 +72,7 @@ async fn configure_plugins(name: &str, mut nodes: Watched<core::Node>) -> Result
                 { "type": plugin::NAME },
             ]);
             let list = json!({ "cniVersion": plugin::CNI_VERSION, "name": "pods", "plugins": plugins });
-            programs::write("/etc/cni/net.d/10-pods.conflist", list.to_string())?;
+            despite_disk(async || programs::write("/etc/cni/net.d/10-pods.conflist", list.to_string())).await?;
             written = subnets;
         }
         nodes.changed().await;

@@ -1,8 +1,9 @@
 //! Enforces NetworkPolicy on a node, from before a new pod's first packet.
 
 use super::{
-    images, network,
+    network,
     plugin::{NewPod, READY},
+    pulling,
 };
 use crate::api::{self, PAUSE, Watched};
 use anyhow::{Context, Result};
@@ -39,7 +40,7 @@ struct Sources<'a> {
 struct Rules {
     /// The addresses that this node has given its pods, by their uids. A pod's status lags behind.
     addresses: HashMap<String, Vec<String>>,
-    /// The script that was last applied. A machine boots with no rules.
+    /// The script that this process has last applied. The rules of one that has crashed stay until its first.
     in_force: String,
 }
 
@@ -120,8 +121,9 @@ impl Sources<'_> {
 pub async fn enforce(client: &Client, node: &str, new_pods: UnixListener) -> Result<()> {
     let own = watcher::Config::default().fields(&format!("spec.nodeName={node}"));
     let (pods, policies) = try_join!(Watched::narrowed(client, own, |_| ()), Watched::new(client))?;
-    let rules = Rules { addresses: HashMap::new(), in_force: lockstep_netpol::ruleset(node, &[], &[], &[]) };
+    let rules = Rules { addresses: HashMap::new(), in_force: String::new() };
     let (peers, rules) = (&OnceCell::new(), Mutex::new(rules));
+    let images = pulling::follow(pods.clone());
     let sources = Sources { client, policies, pods, namespaces: None, peers };
     let follow = async {
         let mut sources = sources.clone();
@@ -135,7 +137,7 @@ pub async fn enforce(client: &Client, node: &str, new_pods: UnixListener) -> Res
         plugin.read_to_end(&mut request).await?;
         let new: NewPod = serde_json::from_slice(&request)?;
         let pod = timeout(PAUSE * 15, sources.catch_up(node, &new)).await.context("the node has not heard of it")??;
-        images::load_for(&pod).await;
+        pulling::load_for(&pod).await;
         let mut rules = rules.lock().await;
         rules.addresses.extend(pod.uid().map(|uid| (uid, new.addresses)));
         rules.update(node, &mut sources).await
@@ -146,5 +148,5 @@ pub async fn enforce(client: &Client, node: &str, new_pods: UnixListener) -> Res
         // The runtime may have given up on the pod.
         let _ = plugin.write_all(&answer).await;
     });
-    tokio::join!(follow, calls).0
+    tokio::join!(follow, calls, images).0
 }

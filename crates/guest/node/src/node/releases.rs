@@ -12,13 +12,15 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use lockstep_node_plan::{KUBECONFIG, RELEASED_PROGRAMS, RELEASES};
+use lockstep_node_plan::{API_PORT, KUBECONFIG, RELEASED_PROGRAMS, RELEASES};
 use std::{
     fs,
+    net::{Ipv4Addr, TcpStream},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
+const KUBELET_PORT: u16 = 10250;
 const PROGRAMS: &str = "usr/local/bin";
 /// A new kubelet starts within a second or two, and stops the static pods that it does not know within two more.
 const STEADY: Duration = Duration::from_secs(15);
@@ -105,7 +107,10 @@ async fn await_steady_api() -> Result<()> {
         ensure!(started.elapsed() < MOST_RESTART, "the API server has not come back after the kubelet's restart");
         tokio::time::sleep(Duration::from_secs(1)).await;
         let mut get = command("kubectl", &["get", "--raw", "/readyz", "--request-timeout", "5s"]);
-        if ask(get.args(["--kubeconfig", KUBECONFIG]), b"").await.is_err() {
+        // The balancer would let another control plane answer.
+        get.args(["--server", &format!("https://127.0.0.1:{API_PORT}"), "--tls-server-name", "kubernetes"]);
+        let has_kubelet = TcpStream::connect((Ipv4Addr::LOCALHOST, KUBELET_PORT)).is_ok();
+        if !has_kubelet || ask(get.args(["--kubeconfig", KUBECONFIG]), b"").await.is_err() {
             last_trouble = Instant::now();
         }
     }

@@ -20,6 +20,7 @@ use serde_json::{from_value, json};
 use std::{
     fs::{self, File, Permissions},
     os::unix::fs::PermissionsExt,
+    sync::Arc,
 };
 use tokio::try_join;
 
@@ -44,12 +45,30 @@ fn says(object: &impl Resource, annotation: &str, value: &str) -> bool {
     object.annotations().get(annotation).is_some_and(|own| own == value)
 }
 
+fn own(volumes: &mut Watched<PersistentVolume>, node: &str) -> Vec<Arc<PersistentVolume>> {
+    let mut own = volumes.all();
+    own.retain(|it| says(&**it, PROVISIONED_BY, PROVISIONER) && says(&**it, SELECTED_NODE, node));
+    own
+}
+
+/// For a blank disk, before pods have a network. The kubelet would make folders that only root can write to.
+pub async fn remake_folders(client: &Client, node: &str) -> Result<()> {
+    own(&mut Watched::new(client).await?, node).iter().try_for_each(|volume| make_folder(&volume.name_any()).map(drop))
+}
+
+fn make_folder(name: &str) -> Result<String> {
+    let path = format!("{FOLDER}/{name}");
+    fs::create_dir_all(&path)?;
+    fs::set_permissions(&path, Permissions::from_mode(0o777))?;
+    File::open(&path)?.sync_all()?;
+    Ok(path)
+}
+
 pub async fn provide(client: &Client, node: &str) -> Result<()> {
     let (mut claims, mut volumes) =
         try_join!(Watched::<PersistentVolumeClaim>::new(client), Watched::<PersistentVolume>::new(client))?;
     loop {
-        let mut own = volumes.all();
-        own.retain(|it| says(&**it, PROVISIONED_BY, PROVISIONER) && says(&**it, SELECTED_NODE, node));
+        let own = own(&mut volumes, node);
         // One that fails must not hold up the others.
         let mut round = Ok(());
         for claim in claims.all() {
@@ -95,10 +114,7 @@ fn requested(claim: &PersistentVolumeClaim) -> Option<&Quantity> {
 async fn make(client: &Client, claim: &PersistentVolumeClaim, name: &str, node: &str) -> Result<()> {
     let spec = claim.spec.clone().unwrap_or_default();
     let class = Api::<StorageClass>::all(client.clone()).get(&spec.storage_class_name.unwrap_or_default()).await?;
-    let path = format!("{FOLDER}/{name}");
-    fs::create_dir_all(&path)?;
-    fs::set_permissions(&path, Permissions::from_mode(0o777))?;
-    File::open(&path)?.sync_all()?;
+    let path = make_folder(name)?;
     let is_here = json!({ "key": "kubernetes.io/hostname", "operator": "In", "values": [node] });
     let volume = from_value(json!({
         "metadata": { "name": name, "annotations": { PROVISIONED_BY: PROVISIONER, SELECTED_NODE: node } },

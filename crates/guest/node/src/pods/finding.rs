@@ -4,7 +4,7 @@ use super::plainly;
 use anyhow::Result;
 use k8s_openapi::api::core::v1::{Node, PersistentVolume, Pod};
 use kube::{Api, Client, ResourceExt, api::ListParams};
-use lockstep_node_plan::pods::{self, Found};
+use lockstep_node_plan::pods::{self, Found, Sandbox};
 use std::net::IpAddr;
 
 pub async fn find(
@@ -21,10 +21,17 @@ pub async fn find(
     };
     let api = namespace.map_or_else(|| Api::all(client.clone()), |name| Api::namespaced(client.clone(), &name));
     let mut matches = list(api, labels).await?;
+    matches.retain(|pod| !may_be_replaced(pod));
     matches.sort_by_cached_key(|pod| (pod.namespace(), pod.name_any()));
     let mut found = Found::default();
     if let Some(labels) = peers {
-        found.peers.extend(list(Api::all(client.clone()), &labels).await?.iter().flat_map(addresses));
+        for peer in list(Api::all(client.clone()), &labels).await? {
+            found.peers.extend(addresses(&peer));
+            let pods::Pod { node, uids: [_, uid], addresses, .. } = describe(&peer, &[]);
+            if !addresses.is_empty() {
+                found.peers_sandboxes.entry(node).or_default().push(Sandbox { uid, addresses });
+            }
+        }
     }
     if with_cordons {
         let cordoned = ListParams::default().fields("spec.unschedulable=true");
@@ -37,6 +44,11 @@ pub async fn find(
     };
     found.pods.extend(matches.iter().map(|pod| describe(pod, &volumes)));
     Ok(found)
+}
+
+/// A pod that is being deleted and its replacement are one replica. Only a StatefulSet is sure to wait with the second.
+fn may_be_replaced(pod: &Pod) -> bool {
+    pod.metadata.deletion_timestamp.is_some() && pod.owner_references().iter().all(|owner| owner.kind != "StatefulSet")
 }
 
 fn describe(pod: &Pod, volumes: &[PersistentVolume]) -> pods::Pod {

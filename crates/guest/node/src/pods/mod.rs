@@ -16,7 +16,10 @@ use kube::{
     Api, Client,
     api::{DeleteParams, EvictParams, Preconditions},
 };
-use lockstep_node_plan::{KUBECONFIG, Plan, pods::Errand};
+use lockstep_node_plan::{
+    KUBECONFIG, Plan,
+    pods::{Errand, Sandbox},
+};
 
 pub async fn run(plan: &Plan, errand: Errand) -> Result<()> {
     let (Plan::Node(cluster, _) | Plan::Test(cluster, _)) = plan else { bail!("this member is no node or test") };
@@ -46,7 +49,15 @@ pub async fn run(plan: &Plan, errand: Errand) -> Result<()> {
         Errand::Delay { uid, by_ns } => packets::delay(&Containers::here(uid).or_none(), by_ns).await?,
         Errand::AwaitDelayed { uid } => packets::await_delayed(&Containers::here(uid)).await?,
         Errand::AwaitFiltered { table } => packets::await_filtered(table).await?,
-        Errand::Drop { table, addresses, far, share } => packets::drop_some(table, &addresses, &far, share).await?,
+        Errand::Drop { table, uid, addresses, far, share } => {
+            packets::confirm(uid, &addresses).await?;
+            packets::drop_some(table, &addresses, &far, share).await?
+        }
+        Errand::Confirm { sandboxes } => {
+            for Sandbox { uid, addresses } in sandboxes {
+                packets::confirm(uid, &addresses).await?;
+            }
+        }
         Errand::Pass { table } => packets::pass(table).await?,
     }
     Ok(())

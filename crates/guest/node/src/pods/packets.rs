@@ -7,17 +7,28 @@ use crate::{
     hit_pods::Containers,
     programs::{ask, command},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lockstep_node_plan::pods::{Far, MET};
 use std::{
     fs::File,
-    net::IpAddr,
+    net::{IpAddr, UdpSocket},
     os::fd::AsFd,
     time::{Duration, Instant},
 };
 
 const MILLION: f64 = 1e6;
 const DELAY: &str = "/run/lockstep/.delay";
+
+/// Fails unless the pod runs here with these addresses, which by now may be another's.
+pub async fn confirm(uid: String, addresses: &[IpAddr]) -> Result<()> {
+    let home = File::open("/proc/self/ns/net")?;
+    enter_network(&Containers::here(uid)).await?;
+    let bound = addresses.iter().try_for_each(|address| {
+        UdpSocket::bind((*address, 0)).map(drop).with_context(|| format!("it no longer has the address {address}"))
+    });
+    rustix::thread::move_into_link_name_space(home.as_fd(), None)?;
+    bound
+}
 
 pub async fn drop_some(table: u32, addresses: &[IpAddr], far: &Far, share: f64) -> Result<()> {
     let verdict = match (share * MILLION).ceil() {

@@ -61,7 +61,17 @@ impl World {
         let sent = hunt.errands.first().ok_or("the episode has no pods: add a [kubernetes] table")?;
         let found =
             sent.answer.iter().flatten().find_map(|text| serde_json::from_str::<Found>(text.lines().last()?).ok());
-        let found = found.ok_or("too many pods had its labels: name fewer")?;
+        let mut found = found.ok_or("too many pods had its labels: name fewer")?;
+        let mut confirmations = Vec::new();
+        for (node, sandboxes) in std::mem::take(&mut found.peers_sandboxes) {
+            match self.plan.episode.member_index(&node).filter(|node| self.is_up(*node, now_ns)) {
+                Some(it) => {
+                    confirmations.push(step(it, &Errand::Confirm { sandboxes }, format!("find a peer on {node}")))
+                }
+                // Any pod may get their addresses at its next boot.
+                None => found.peers.retain(|peer| sandboxes.iter().all(|it| !it.addresses.contains(peer))),
+            }
+        }
         let (action, labels) = (pods.action, &pods.labels);
         let (needed, has_it): (_, fn(&Pod) -> bool) = match action {
             PodAction::Partition | PodAction::Link => (" and a network of its own", |pod| !pod.addresses.is_empty()),
@@ -82,6 +92,7 @@ impl World {
         let (far, nodes) =
             (far_side(pods, &chosen, &found)?, Vec::from_iter(chosen.iter().flat_map(|pod| node_of(pod))));
         let mut strike = Strike::default();
+        strike.steps.extend(confirmations);
         for (nth, (pod, node)) in chosen.iter().zip(&nodes).enumerate() {
             let title = format!("{} pod {}/{}", action.name(), pod.namespace, pod.name);
             let title = if action == PodAction::Drain { title.replacen(' ', " the node of ", 1) } else { title };
@@ -130,11 +141,11 @@ impl World {
                 if by_ns > 0 {
                     let [delay, speed_up] = [by_ns, -by_ns].map(|by_ns| Errand::Delay { uid: uid.clone(), by_ns });
                     add(node, "delay", delay, Some(speed_up));
-                    witnesses.push(Errand::AwaitDelayed { uid });
+                    witnesses.push(Errand::AwaitDelayed { uid: uid.clone() });
                 }
                 if let share @ f64::MIN_POSITIVE.. = if is_link { pods.loss } else { 1.0 } {
                     let table = self.next_aiming_id();
-                    let drop = Errand::Drop { table, addresses, far: far.clone(), share };
+                    let drop = Errand::Drop { table, uid, addresses, far: far.clone(), share };
                     add(node, "drop the packets of", drop, Some(Errand::Pass { table }));
                     witnesses.push(Errand::AwaitFiltered { table });
                 }
