@@ -29,8 +29,14 @@ These were weighed by reading the code. Only the chosen ones were built.
 | What of `results` with no room? | Drop them all. | The recording has their digest, so the replay would differ. |
 | | Leave out each file that fails, and go on hashing. | Chosen. |
 
-The news carries the run's lookups, so a failure is judged for missing files even if its record never comes. A base
+The news carries the run's lookups, so a failure is judged for missing files even if its record never comes. The
+failure itself keeps the paths that it missed, since [an agent or a leader may stop first](bugs/false-failure-of-a-sick-host-sticks-after-its-agent-restarts.md). A base
 run's failure counts only for the branches that fork after it.
+
+A search's clusters are not stored, and a new leader goes on from a snapshot that is about a second old. So a search's
+shard names its batch, and the batch's record keeps the first eight failures at once. If the search then ends with no
+finding, it fails with the first one's reason. Making a finding of it would need the branch's plan, which the snapshot
+may lack.
 
 ## A wrong guess
 
@@ -44,8 +50,21 @@ report has the outcome.
 upload. At each it fills the disk, kills the agent, the leader or both, takes the store away, drains the host, stops the
 agent, or cancels the batch and kills the agent.
 
+One record of 200 s under load, on SeaweedFS with disks of 150 MB, had killed and stalled nodes, outages of the store and
+sick hosts. Of its 928 verdicts, 71 had lost an attempt, and no failure that an agent's folder had shown became a pass.
+One was a failure with a later pass's files. `checks/chance.py` now kills agents in failures' uploads too.
+
+## What is left
+
+- A run that fills its host's disk with output before it has failed is still a lost attempt. So a test that prints more
+  than the disk holds only on its way to a failure is drawn again. Letting such a run go on without its output was not
+  built: it would need room for its warps, and the blame for a full disk is laid by what is on it at the end.
+- A failure that nobody judged in time is not checked for Python modules that a listing lacked, and a search's failure
+  that its leader never judged counts even if it missed a file, unless its host is closed by the time of the news.
+- A trial of `retry` that fails just as the leader changes is run again.
+
 ## Costs
 
-- Each failure takes one more write to the store, and one more check of its members' files.
+- Each failure takes one more write to the store, with up to 64 KiB of the paths that it missed, and one more check of its members' files.
 - Each start of a batch's cluster, and each round of forks, waits for one commit. A temporary farm has no such wait.
 - The link's version is 11. Stored flags of 38a5cfa4 read as a failure that makes a later pass `incomplete`, as they did.

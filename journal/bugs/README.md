@@ -1421,6 +1421,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [standby-with-another-token-is-ready-and-takes-the-farm-down](standby-with-another-token-is-ready-and-takes-the-farm-down.md) | A standby with another token was ready, and took the farm down | leaders | loss | fixed |
 | [cut-off-controller-with-a-local-caller-loses-every-cluster](cut-off-controller-with-a-local-caller-loses-every-cluster.md) | A controller that was cut off, but heard a caller, lost every cluster | leaders | loss | fixed |
 | [cut-off-leader-in-a-container-loses-every-other-host](cut-off-leader-in-a-container-loses-every-other-host.md) | A cut-off leader in a container loses every other host | leaders | loss | fixed |
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | leaders | loss | fixed |
@@ -1530,6 +1531,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [stopping-up-loses-its-live-clusters-output](stopping-up-loses-its-live-clusters-output.md) | Stopping `lockstep up` lost its live clusters' output | moves | loss | fixed |
+| [stopping-an-agent-while-the-store-is-full-loses-output](stopping-an-agent-while-the-store-is-full-loses-output.md) | Stopping an agent while the store was full lost output | moves | loss | fixed |
+| [drain-deadline-in-mid-move-loses-the-results](drain-deadline-in-mid-move-loses-the-results.md) | A drain's deadline in the middle of a move lost the cluster's results | moves | loss | fixed |
 | [slow-link-between-two-hosts-loses-a-moving-cluster](slow-link-between-two-hosts-loses-a-moving-cluster.md) | A slow link between two hosts lost a moving cluster | moves | loss | fixed |
 | [drain-sends-a-fork-to-a-host-that-is-too-small](drain-sends-a-fork-to-a-host-that-is-too-small.md) | A drain sent a fork to a host that was too small | moves | loss | fixed |
 | [drain-of-forks-kills-the-new-hosts-agent](drain-of-forks-kills-the-new-hosts-agent.md) | Forks that were drained together killed their new host's agent | moves | loss | fixed |
@@ -1654,6 +1658,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [missing-program-goes-unnoticed-once-its-folder-was-listed](missing-program-goes-unnoticed-once-its-folder-was-listed.md) | A missing program went unnoticed once its folder had been listed | hosts | false pass | fixed |
 | [host-says-it-has-a-file-that-its-guests-cannot-see](host-says-it-has-a-file-that-its-guests-cannot-see.md) | A host said that it had a file that its guests could not see | hosts | wrong answer | fixed |
 | [missing-file-that-arrives-before-the-hand-in-goes-unnoticed](missing-file-that-arrives-before-the-hand-in-goes-unnoticed.md) | A missing file that arrived before the hand-in went unnoticed | hosts | wrong answer | fixed |
+| [false-failure-of-a-sick-host-sticks-after-its-agent-restarts](false-failure-of-a-sick-host-sticks-after-its-agent-restarts.md) | A sick host's false failure stuck after its agent restarted | hosts | wrong answer | fixed |
 | [host-that-lacks-a-helper-fails-most-of-the-queue](host-that-lacks-a-helper-fails-most-of-the-queue.md) | A host that lacked a program failed most of the queue | hosts | wrong answer | fixed |
 | [host-that-lacks-a-python-module-fails-the-queue](host-that-lacks-a-python-module-fails-the-queue.md) | A host that lacked a Python module failed most of the queue | hosts | wrong answer | fixed |
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | hosts | wrong answer | fixed |

@@ -98,9 +98,12 @@ impl Agent {
         super::serve_with_notice(runtime, leave, async {
             tokio::select! {
                 Err(refusal) = node.clone().run() => Err(refusal.into()),
-                closed = super::parent_gone(), if self.supervised => {
+                waits = super::parent_goes(), if self.supervised => {
                     self.temporary.inspect(|folder| drop(std::fs::remove_dir_all(folder)));
-                    Ok(closed?)
+                    if waits? {
+                        node.leave_with_farm().await;
+                    }
+                    Ok(())
                 }
             }
         })

@@ -1,6 +1,7 @@
 //! A farm on this machine: a controller in this process, and a process for each agent.
 
-use futures_util::future::select_all;
+use crate::interrupt::Interrupt;
+use futures_util::future::{join_all, select_all};
 use lockstep_api::{ErrorKind, Result};
 use lockstep_client::Client;
 use lockstep_controller::Config;
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use rustix::process::{self, Pid, PidfdFlags, Resource, Signal, WaitOptions};
 use std::{
     ffi::OsString,
-    io,
+    io::{self, Write},
     net::TcpListener,
     os::{fd::OwnedFd, unix::process::CommandExt},
     path::{Path, PathBuf},
@@ -21,12 +22,14 @@ use tokio::{io::unix::AsyncFd, task::JoinSet};
 
 /// An agent that dies is started again after this long.
 const RESTART_GAP: Duration = Duration::from_secs(1);
+/// How long agents have to end clients' clusters as their farm stops.
+const NOTICE: Duration = Duration::from_secs(60);
 
 /// A running agent. Dropping it kills it, and its sandbox and guests then end by themselves.
 struct Process {
     pidfd: OwnedFd,
     /// The agent ends when this closes, however its parent dies.
-    _lifeline: Option<ChildStdin>,
+    lifeline: Option<ChildStdin>,
 }
 
 impl Drop for Process {
@@ -65,7 +68,7 @@ impl Nursery {
         command.arg("--data").arg(self.data.join(name)).args(&self.flags).env("LOCKSTEP_TOKEN", &self.token);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0).spawn()?;
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-        *slot = Some(Process { pidfd: pidfd.try_clone()?, _lifeline: child.stdin.take() });
+        *slot = Some(Process { pidfd: pidfd.try_clone()?, lifeline: child.stdin.take() });
         #[allow(deprecated, reason = "the hazard is a borrowed descriptor, and this one is owned")]
         AsyncFd::new(pidfd)
     }
@@ -144,6 +147,22 @@ impl Starting {
             });
         }
         Ok((agents, tasks))
+    }
+}
+
+impl Agents {
+    /// Has each leave the files of clients' clusters to its next start. The controller must have stopped.
+    pub async fn end_in_good_order(self) {
+        let mut processes = self.0.processes.lock().take().unwrap_or_default();
+        let end = async |Process { pidfd, lifeline }: &mut Process| {
+            lifeline.iter_mut().try_for_each(|pipe| pipe.write_all(b"."))?;
+            #[allow(deprecated, reason = "the hazard is a borrowed descriptor, and this one is owned")]
+            AsyncFd::new(pidfd.try_clone()?)?.readable().await.map(drop)
+        };
+        let ended = tokio::time::timeout(NOTICE, join_all(processes.iter_mut().flatten().map(end)));
+        if let Ok(mut interrupt) = Interrupt::catch() {
+            tokio::select! { _ = ended => {}, () = interrupt.arrived() => {} }
+        }
     }
 }
 

@@ -109,7 +109,12 @@ fn machine_name() -> String {
 
 /// Returns when standard input, a pipe from the parent, closes.
 pub async fn parent_gone() -> std::io::Result<()> {
-    Receiver::from_owned_fd(rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), 0)?)?.read(&mut [0]).await.map(drop)
+    parent_goes().await.map(drop)
+}
+
+/// The same, or once the parent has written a byte to say that it waits for this process to end in good order.
+async fn parent_goes() -> std::io::Result<bool> {
+    Ok(Receiver::from_owned_fd(rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), 0)?)?.read(&mut [0]).await? > 0)
 }
 
 #[cfg(test)]

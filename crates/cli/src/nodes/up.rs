@@ -126,7 +126,8 @@ impl Up {
         let (page, code) = (self.page.open(|error| error)?, lockstep_api::random_name());
         let link = format!("{}{}", page.url.as_ref().unwrap_or(&url), lockstep_page::links::with_code(&code));
         let mut starts_over = false;
-        let ended = super::serve(controller::threads(), async {
+        let agents = std::cell::Cell::new(None);
+        let node = async {
             let starting = Starting::agents(self.hosts.into(), &url, &token, data, flags)?;
             let client = Client::new(&url, &token)?;
             let config = Config {
@@ -143,7 +144,8 @@ impl Up {
                 lasting,
                 page: Page { code: Some(code), ..page },
             };
-            let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
+            let (started, mut tasks) = starting.serve(listener, config, &client).await?;
+            agents.set(Some(started));
             let _ = fs::remove_file(data.join(UNUSED_TOKEN_FILE));
             write_secret(&env, &variables).map_err(Failure::writing(&env))?;
             printer.value(
@@ -165,7 +167,15 @@ impl Up {
                     Ok(())
                 }
             }
-        });
+        };
+        let tidy = async {
+            if let Some(agents) = agents.take() {
+                agents.end_in_good_order().await;
+            }
+        };
+        let threads = controller::threads();
+        let ended = if lasts { super::run_node(threads, node, async {}, tidy) } else { super::serve(threads, node) };
+        drop(agents.take());
         let _ = if self.remove_data { fs::remove_dir_all(data) } else { fs::remove_file(&env) };
         if starts_over {
             return Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into());

@@ -1,6 +1,6 @@
 //! Nodes that are stopped in any order: a leader hands over, and the next agent hands in what the last one left.
 
-use crate::support::{eventually, nodes::*};
+use crate::support::{Farm, Scratch, eventually, nodes::*};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -151,4 +151,67 @@ fn a_short_notice_with_no_leader_costs_no_verdict_and_no_files_of_a_cluster_that
         let report: Value = serde_json::from_str(&report.stdout).unwrap();
         assert_eq!(nodes.read(&format!("{}/results/m/left", report["folder"].as_str().unwrap())), "kept\n");
     }
+}
+
+#[track_caller]
+fn assert_has_its_files(scratch: &Scratch, id: &str) {
+    let report = scratch.lockstep(&["collect", id, "--out", id, "--json"]).exits(3);
+    let report: Value = serde_json::from_str(&report.stdout).unwrap();
+    assert_eq!(scratch.read(&format!("{}/results/m/left", report["folder"].as_str().unwrap())), "kept\n");
+    assert_eq!(scratch.lockstep(&["logs", id, "m"]).ok(), "said");
+}
+
+#[test]
+fn a_drains_deadline_in_the_middle_of_a_move_costs_no_results() {
+    let mut nodes = Nodes::new(1);
+    nodes.set_env("LOCKSTEP_MOVE_STEPS", ".");
+    let _farm = (nodes.controller(0, &["--data", "data"]), nodes.machine("a", 1));
+    let id = nodes.write("e.toml", WRITER).lockstep(&["start", "e.toml", "--until", "1m"]).ok();
+    let _b = nodes.machine("b", 1);
+    nodes.write("restored", "").lockstep(&["drain", "a"]).ok();
+    eventually("it has arrived", || (nodes.read("restored") == "reached").then_some(()));
+    nodes.lockstep(&["drain", "a", "--deadline", "0s", "--wait"]).exits(3);
+    assert_has_its_files(&nodes, &id);
+}
+
+#[test]
+fn what_a_leader_has_not_taken_by_the_end_of_a_notice_is_left_to_the_next_agent() {
+    let mut nodes = Nodes::new(1);
+    nodes.set_env("LOCKSTEP_MOVE_STEPS", ".");
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    nodes.write("output", "");
+    let id = nodes.start(&napper("passes", 0.1, 0));
+    eventually("it has ended", || (nodes.read("output") == "reached").then_some(()));
+    agent.signal(Signal::TERM);
+    assert!(agent.0.wait().unwrap().success());
+    nodes.shell("rm output");
+    let _agent = nodes.agent("a", 1);
+    assert_eq!(nodes.lockstep(&["collect", &id, "--out", "out", "--json"]).json()["outcome"], "pass");
+    assert_eq!(nodes.lockstep(&["logs", &id, "m"]).ok(), "woke");
+}
+
+#[test]
+fn a_lasting_local_farm_that_is_stopped_keeps_its_clusters_files() {
+    for signal in [Signal::TERM, Signal::INT] {
+        let mut farm = Farm::up(1);
+        let id = farm.start(WRITER, &["--until", "1m"]);
+        farm.up.signal(signal);
+        assert!(farm.up.0.wait().unwrap().success());
+        let _again = spawn(farm.command(&["up", "--data", "farm"]));
+        eventually("it is up again", || farm.path("farm/env").exists().then_some(()));
+        assert_has_its_files(&farm, &id);
+    }
+}
+
+#[test]
+fn a_standby_with_another_token_is_not_ready_and_gives_the_lead_back() {
+    let nodes = Nodes::new(2);
+    let (first, _agent) = (nodes.controller(0, &["--objects", "objects"]), nodes.agent("a", 1));
+    let flags = ["--objects", "objects", "--token", "another-token-that-is-long-enough-too"];
+    let _standby = nodes.follower(1, &flags, "it has another token");
+    drop(first);
+    nodes.leader(&[1]);
+    let _first = nodes.controller(0, &["--objects", "objects"]);
+    nodes.leader(&[0]);
+    nodes.await_host("a", "state", "up");
 }

@@ -239,3 +239,31 @@ fn the_findings_of_an_ended_search_are_collected_with_no_host() {
     assert!(said.contains("no host up") && nodes.report("e.failure-1")["outcome"] == "fail", "{said}");
     assert!(nodes.lockstep(&["batches", "--json"]).json_lines().iter().all(|batch| batch["state"] != "running"));
 }
+
+#[test]
+fn a_search_fails_though_its_only_failure_is_lost_with_its_leader() {
+    for is_heard in [true, false] {
+        let mut held = Held::new("results");
+        // A base run is launched once for several branches, so this fails before they fork.
+        let episode = FAILS_ONCE.replace("echo ending; exit", "sleep $((1 + 8 * (1 - $MISCOMPUTES))); exit");
+        let pace = if is_heard { "" } else { "warp = 'off'\n" };
+        held.nodes.write(
+            "e.toml",
+            format!("{pace}fork_at = '2s'\n{}[[sweep]]\nactions = []\n", episode.replace("8 *", "2 *")),
+        );
+        held.nodes.lockstep(&["search", "e.toml", "--branches", "2", "--batch", "s", "--detach"]).ok();
+        if is_heard {
+            held.await_step();
+            held.controller.signal(Signal::STOP);
+            kill(&mut held.small);
+        } else {
+            eventually("it has begun", || (!held.nodes.path("miscomputes").exists()).then_some(()));
+            held.controller.signal(Signal::STOP);
+            eventually("it has failed", || (held.nodes.read("steps/results") == "reached").then_some(()));
+        }
+        held.restart_controller();
+        held.go_on();
+        let said = held.nodes.lockstep(&["collect", "s"]).exits(1).stderr;
+        assert!(said.contains("the farm lost that run") && said.contains("m exited with 1"), "{said}");
+    }
+}

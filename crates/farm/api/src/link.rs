@@ -84,6 +84,8 @@ pub struct Failed {
     pub failure: Failure,
     /// They show whether its host lacked a file.
     pub lookups: Lookups,
+    /// As in its [`LaunchSpec`].
+    pub search: Option<(String, u64)>,
 }
 
 impl Failed {
@@ -91,7 +93,7 @@ impl Failed {
     pub fn new(mut failure: Failure, lookups: Lookups) -> Self {
         failure.reason.truncate(failure.reason.floor_char_boundary(MAX_INLINE_BYTES / 16));
         let fit = encoded_bytes(&lookups) <= MAX_INLINE_BYTES / 2;
-        Self { failure, lookups: if fit { lookups } else { Lookups::default() } }
+        Self { failure, lookups: if fit { lookups } else { Lookups::default() }, search: None }
     }
 }
 
@@ -410,6 +412,8 @@ pub struct LaunchSpec {
     pub team: crate::Team,
     /// Otherwise nothing need be stored for other hosts.
     pub has_other_hosts: bool,
+    /// The name and the stamp of its batch, if that is a search. No later leader knows a search's clusters.
+    pub search: Option<(String, u64)>,
 }
 
 /// What a shard hands in when it ends, and its copies too.

@@ -102,6 +102,9 @@ pub struct SearchStatus {
     /// How many runs the farm could not finish, and why it could not finish the last of them.
     pub lost_runs: u64,
     pub last_loss: Option<String>,
+    /// If it has ended with no finding though a branch failed, as across a change of leader, that failure's reason.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_failure: Option<String>,
     /// How many distinct feedback signals have been seen: shapes of line, exits and assertions.
     pub signs: u64,
     /// How many runs are kept to grow from.

@@ -317,7 +317,7 @@ impl Controller {
     }
 
     async fn probe(&self, controller: &str, path: &str) -> Option<String> {
-        let probe = self.peers.http().get(format!("{}/{path}", controller.trim_end_matches('/')));
+        let probe = crate::http::readiness::probe(self, controller, path);
         probe.timeout(PROBE_PATIENCE).send().await.ok()?.error_for_status().ok()?.text().await.ok()
     }
 }

@@ -12,6 +12,9 @@ pub struct Failure {
     /// These two say which of a base run's branches it precedes.
     pub clock_ns: u64,
     pub setup_ns: Option<u64>,
+    /// The files of its host that the run looked for in vain. It is void if most hosts have one.
+    #[serde(default)]
+    pub missed: Vec<String>,
 }
 
 impl Failure {
@@ -27,7 +30,7 @@ impl Failure {
             Stored::Whole(failure) => Some(failure),
             Stored::Flag(has_failed) => has_failed.then(|| {
                 let reason = "an earlier attempt failed or timed out, and its results were lost".to_owned();
-                Self { cause: Cause::Unchecked, reason, culprit: None, clock_ns: 0, setup_ns: None }
+                Self { cause: Cause::Unchecked, reason, culprit: None, clock_ns: 0, setup_ns: None, missed: Vec::new() }
             }),
         })
     }
@@ -43,7 +46,7 @@ impl Record {
     pub fn failure(&self) -> Option<Failure> {
         let cause = self.cause().filter(|cause| cause.outcome().is_failure())?;
         let (reason, culprit) = (self.reason.clone().unwrap_or_default(), self.culprit.clone());
-        Some(Failure { cause, reason, culprit, clock_ns: self.clock_ns, setup_ns: self.setup_ns })
+        Some(Failure { cause, reason, culprit, clock_ns: self.clock_ns, setup_ns: self.setup_ns, missed: Vec::new() })
     }
 
     /// Gives it a verdict that its own figures and files do not show.

@@ -6,12 +6,16 @@ use lockstep_api::{
 };
 
 /// A search passes only if it really looked, and every branch that began was checked to its end. It fails only by a
-/// finding, since more branches might have tested what these did not.
+/// failed branch, since more branches might have tested what these did not.
 pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
     let (found, is_search) = (!status.findings.is_empty(), matches!(status.goal, Goal::All | Goal::First));
     let (hidden, judged) =
         (status.outcomes.without_verdict(), status.outcomes.passed + status.outcomes.untried + status.outcomes.muted);
     let unsure = |why: &dyn std::fmt::Display| Undecided.because(why);
+    if let Some(reason) = &status.lost_failure {
+        return Failed
+            .because(format_args!("a branch failed, but the farm lost that run, and no other failed: {reason}"));
+    }
     match (&status.retry, &status.last_loss) {
         _ if found && is_search => Failed.into(),
         (Some(Retried { conclusion: Conclusion::StillFails | Conclusion::FailsOtherwise, .. }), _) => Failed.into(),

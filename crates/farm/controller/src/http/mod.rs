@@ -16,7 +16,7 @@ mod output;
 pub mod page;
 mod parcels;
 mod proxy;
-mod readiness;
+pub(crate) mod readiness;
 mod replay;
 mod rights;
 mod snapshots;
@@ -144,8 +144,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .merge(own_routes)
         .route_layer(middleware::from_fn(in_hand::note))
         .route_layer(middleware::from_fn_with_state(controller.clone(), rights::recognize))
-        .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(readiness::tell).with_state(controller.clone()))
+        .merge(readiness::routes(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
         .merge(page.clone());
     let is_loopback = listener.local_addr()?.ip().is_loopback();

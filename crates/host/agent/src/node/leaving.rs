@@ -22,9 +22,13 @@ impl Node {
     /// Any other then has its deadline come at once, so that its clusters hand in what they have in the rest of the notice.
     pub async fn leave(&self, notice: Duration) {
         self.wait_out(notice).await;
-        if self.state.lock().outbox.is_none() {
-            self.leave_records();
-        }
+        self.leave_records();
+    }
+
+    /// The same where the whole farm is known to be stopping.
+    pub async fn leave_with_farm(&self) {
+        self.end_callers_clusters().await;
+        self.leave_records();
     }
 
     async fn wait_out(&self, notice: Duration) {

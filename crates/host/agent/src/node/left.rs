@@ -1,4 +1,4 @@
-//! What an agent with no leader leaves to the next in its folder, as in an upgrade. The leader then has each cluster's
+//! What an agent leaves to the next in its folder, as in an upgrade. The leader then has each cluster's
 //! files handed in or deleted.
 
 use super::{
@@ -12,15 +12,13 @@ use lockstep_api::{
     Cause, ClusterId, Outcome, Record, Result,
     link::{Failed, PartState, Upload},
 };
-use lockstep_record::{Notice, recording::replace};
+use lockstep_record::recording::replace;
 use serde::de::DeserializeOwned;
 use std::{fs, path::Path, sync::Arc};
 use tokio::time::timeout;
 
 /// In a shard's folder, as JSON, which a later build can read. The number is the version of its format.
 pub const RECORD_FILE: &str = ".record-1";
-const NO_RESULTS: &str =
-    "its agent stopped with no leader and could not end the cluster in order, so it has no `results`";
 
 fn read<T: DeserializeOwned>(file: &Path) -> Option<T> {
     serde_json::from_slice(&fs::read(file).ok()?).ok()
@@ -48,11 +46,7 @@ impl Node {
     pub(super) fn leave_records(&self) {
         let leave = |id| {
             let ((part, _), stay) = (self.part(id).ok().filter(|(_, it)| it.steered)?, self.stay(id).ok()?);
-            let State::Ended(mut record) = part.state().borrow().clone() else { return None };
-            if record.outcome == Some(Outcome::ClusterFailed) && record.cause != Some(Cause::LostPeer) {
-                let notice = Notice { at_ns: record.clock_ns, text: NO_RESULTS.to_owned() };
-                record.members.iter_mut().for_each(|member| member.notices.push(notice.clone()));
-            }
+            let State::Ended(record) = part.state().borrow().clone() else { return None };
             replace(&stay.folder.join(RECORD_FILE), &serde_json::to_vec(&record).ok()?).ok()
         };
         self.parts_that(|_| true).into_iter().filter_map(leave).count();

@@ -47,11 +47,12 @@ pub struct ForkLineage {
     turn: Option<Turn>,
     /// Set for a base run that other episodes may share.
     pub prefix: Option<Prefix>,
-    /// These four are as in [`LaunchSpec`].
+    /// These five are as in [`LaunchSpec`].
     pub lost_attempts: Vec<ClusterId>,
     pub team: Team,
     pub head: Option<(PrefixKey, ClusterId)>,
     pub has_other_hosts: bool,
+    pub search: Option<(String, u64)>,
     /// Those on this host.
     pub members: Vec<String>,
     /// Its [`LaunchSpec`], encoded, for a host that it may move to.
@@ -152,7 +153,8 @@ impl State {
     /// If this host is lost from now on, or anything else befalls the shard, its episode still fails.
     fn report_any_failure(&mut self, id: ClusterId) {
         let Some(held) = self.parts.get_mut(&id).filter(|held| held.failed.is_none()) else { return };
-        held.failed = held.part.as_ref().and_then(Part::failed).cloned();
+        let failed = held.part.as_ref().and_then(Part::failed);
+        held.failed = failed.map(|failed| Failed { search: held.lineage.search.clone(), ..failed.clone() });
         if let Some((outbox, failed)) = self.outbox.as_ref().zip(held.failed.clone()) {
             let _ = outbox.send(ToController::Failed(id, Box::new(failed)));
         }
@@ -206,6 +208,7 @@ impl Node {
                 lost_attempts,
                 team,
                 has_other_hosts,
+                search,
             } = spec;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
@@ -261,6 +264,7 @@ impl Node {
                 lost_attempts,
                 team,
                 has_other_hosts,
+                search,
                 spec: encoded,
                 _files: files,
             });

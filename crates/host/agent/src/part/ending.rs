@@ -48,8 +48,8 @@ impl PartRunner {
                 books.recorder.finish(&books.world, &books.output.folder, books.barrier.now_ns(), &ending)
             });
             ending = finished.err().unwrap_or(ending);
-        } else if ending.cause == Some(Cause::LostPeer) && books.world.plan.steered {
-            salvage(books, turns, &endpoint.mailbox.deadline);
+        } else if books.world.plan.steered {
+            salvage(books, turns, &endpoint.mailbox.deadline, &ending);
         }
         let pending = books.world.pending(&ending);
         let is_at_limit = ending.outcome == Outcome::Timeout;
@@ -177,12 +177,15 @@ fn wind_down(books: &mut Books, turns: &mut Turns, deadline: &Deadline, has_fail
     Ok(())
 }
 
-/// A client's cluster cannot run again, so the shards that outlive it still collect their members' results.
-fn salvage(books: &mut Books, turns: &mut Turns, deadline: &Deadline) {
+/// A client's cluster cannot run again, so a shard that has only lost a peer still collects its members' results. Any other
+/// says that it has not.
+fn salvage(books: &mut Books, turns: &mut Turns, deadline: &Deadline, ending: &Ending) {
     let Some(slot) = (0..books.world.members.len()).find(|slot| !books.world.machine(*slot).results.is_empty()) else {
         return;
     };
-    if let Err(Ending { reason, .. }) = wind_down(books, turns, deadline, true) {
+    let is_whole = ending.cause == Some(Cause::LostPeer);
+    let collected = if is_whole { wind_down(books, turns, deadline, true) } else { Err(ending.clone()) };
+    if let Err(Ending { reason, .. }) = collected {
         let (now_ns, why) = (books.now_ns(), reason.unwrap_or_default());
         books.world.members[slot].add_notice(now_ns, &format!("`results` were not collected in full: {why}"));
     }

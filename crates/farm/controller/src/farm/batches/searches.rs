@@ -31,6 +31,12 @@ const SNAPSHOT_GAP: Duration = Duration::from_secs(1);
 const SNAPSHOT_SHARE: u32 = 10;
 
 impl BatchRecord {
+    /// For a search that has ended. A muted failure makes no finding, and keeps it from passing by itself.
+    fn note_lost_failure(&self, status: &mut SearchStatus) {
+        let lost = self.first_failures.first().filter(|_| status.findings.is_empty() && status.ended_by_muted() == 0);
+        status.lost_failure = lost.map(|(_, reason)| reason.clone());
+    }
+
     /// A search's, with its digest. Only one that has grown from it can stand in for the one that this names, whose
     /// findings clients have seen.
     pub(in crate::farm) async fn latest_snapshot(
@@ -113,6 +119,9 @@ impl<'a> Searches<'a> {
     pub async fn status(self, id: &str) -> Result<SearchStatus> {
         let mut status = self.stored_status(id).await?;
         note_kept(&mut status, id, &self.leader.journal.state().records);
+        if let Some(ended) = self.leader.farm().batches.get(id).filter(|batch| batch.record.ended_at_s.is_some()) {
+            ended.record.note_lost_failure(&mut status);
+        }
         if self.leader.farm().batch(id)?.record.state == lockstep_api::BatchState::Cancelled {
             status.outcomes.cut_off += std::mem::take(&mut status.outcomes.running);
         }
@@ -256,7 +265,7 @@ impl<'a> Searches<'a> {
         self,
         farm: &mut Farm,
         id: &str,
-        (digest, place, status): (String, (u64, Rank), SearchStatus),
+        (digest, place, mut status): (String, (u64, Rank), SearchStatus),
         end: Option<BatchState>,
     ) -> (Option<String>, Vec<String>) {
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.queue.is_some()) else {
@@ -273,9 +282,12 @@ impl<'a> Searches<'a> {
             unused.extend(stored.recordings.drain().map(|(_, recording)| recording));
         }
         released.retain(|run| stored.runs.remove(run));
+        if end.is_some() {
+            batch.record.note_lost_failure(&mut status);
+        }
         batch.record.conclusion = end.map(|state| lockstep_search::conclude(&status, state));
-        stored.status = Some(status);
-        let earlier = stored.snapshot.replace(digest);
+        batch.stored.status = Some(status);
+        let earlier = batch.stored.snapshot.replace(digest);
         match end {
             Some(state) => Batches::of(self.leader).end(farm, id, state),
             None => self.leader.journal.write([batch.save(id)]),

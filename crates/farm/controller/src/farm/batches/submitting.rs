@@ -76,6 +76,7 @@ impl Batches<'_> {
             snapshot: None,
             snapshot_rank: Rank::default(),
             snapshot_line: 0,
+            first_failures: Vec::new(),
             packed: 0,
             ended_at_s: None,
             removed: false,

@@ -171,7 +171,7 @@ impl Leader {
 
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         if !self.end_audit(farm, id) {
-            self.examine(farm, id, Self::end_examined);
+            self.examine_lost_failures(farm, id, |leader, farm, id| leader.examine(farm, id, Self::end_examined));
         }
     }
 
@@ -184,6 +184,9 @@ impl Leader {
             // Another cause may outrank a sick host, and the run is void all the same.
             loss.of_sick_host |= cluster.loss.as_ref().is_some_and(|own| own.of_sick_host);
             cluster.bequeath_failure(&record, loss);
+        }
+        if cluster.failure.is_some() && loss.as_ref().is_some_and(|loss| loss.failure.is_none()) {
+            self.void_for_search(farm, id, id);
         }
         match &mut loss {
             Some(loss) => farm.note_loss(id, loss),

@@ -152,6 +152,7 @@ impl Leader {
                     lost_attempts: farm.resumable_attempts(cluster),
                     team: cluster.origin.team(),
                     has_other_hosts,
+                    search: farm.search_of(cluster),
                 },
             )
         };

@@ -13,10 +13,11 @@ use std::sync::Arc;
 impl Leader {
     /// Fails a cluster whose hosts still work. A client's cannot run again, so it first collects its members' results.
     pub(in crate::farm) fn fail_in_good_order(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
-        let can_stop =
-            |cluster: &&Cluster| cluster.batch().is_none() && cluster.is_alive() && cluster.moves.gate.is_none();
+        let can_stop = |cluster: &&Cluster| cluster.batch().is_none() && cluster.is_alive();
         let Some(cluster) = farm.clusters.get(&id).filter(can_stop) else { return self.fail(farm, id, loss) };
-        let stop = farm.call_host(&cluster.parts[0].host, id, Command::CutOff { reason: loss.reason.clone() }.into());
+        // The order waits until the old shards go on.
+        cluster.moves.give_up.cancel();
+        let stop = farm.call_part(id, 0, Command::CutOff { reason: loss.reason.clone() }.into());
         let leader = self.clone();
         self.count_unmoved(farm, id);
         farm.clusters.modify(id, |cluster| cluster.loss = Some(loss));

@@ -1,6 +1,7 @@
 //! Closing and opening hosts, as [`Health`] decides, and having the work of those that are closed done elsewhere.
 
 mod audits;
+mod lost_failures;
 mod runs;
 mod survey;
 

@@ -86,6 +86,9 @@ pub struct BatchRecord {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
     pub search: Option<SearchSettings>,
+    /// The reasons of a search's first few failures, by cluster. Its findings are stored only with its next snapshot.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_failures: Vec<(lockstep_api::ClusterId, String)>,
     /// Its source's note of how far it had got by then.
     pub progress: Option<String>,
     /// The digest of its source's last snapshot.

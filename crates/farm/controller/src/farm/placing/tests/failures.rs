@@ -3,8 +3,11 @@
 use super::*;
 use crate::farm::{hosts::stuck::Waits, state::ClusterRecord};
 use futures_util::FutureExt;
-use lockstep_api::{HostState, link::Agent};
-use lockstep_record::{Lookup, Lookups};
+use lockstep_api::{
+    HostState,
+    link::{Agent, Failed},
+};
+use lockstep_record::{Failure, Lookup, Lookups};
 
 const TOOL: &str = "/usr/bin/tool";
 
@@ -121,6 +124,24 @@ async fn it_is_void_if_the_run_missed_a_file_though_its_record_never_comes() {
     };
     let report = &placing(&Stores::new(), work).await[0];
     assert!(report.outcome == Outcome::Pass && report.retries[0].contains("a lacks"), "{report:?}");
+}
+
+#[tokio::test]
+async fn one_that_comes_without_its_lookups_is_judged_by_the_files_that_it_missed() {
+    for (missed, outcome) in [(TOOL, Outcome::Pass), ("/usr/bin/nowhere", Outcome::Fail)] {
+        let work = async |leader: &Arc<Leader>| {
+            let mut sick = FakeAgent::join(leader, "a");
+            submit(leader, BATCH, &[PLAIN], None).await;
+            let failure = Failure { missed: vec![missed.to_owned()], ..failed().failure().unwrap() };
+            let left = vec![(sick.launch().await, Failed::new(failure, Lookups::default()))];
+            let [mut b, mut c] = ["b", "c"].map(|name| FakeAgent::join(leader, name));
+            [&mut b, &mut c].into_iter().for_each(|agent| agent.files.push(TOOL.to_owned()));
+            Hosts::of(leader).hear_failures("a", left);
+            let later = Record { lookups: Lookups::new([(TOOL.as_bytes(), Lookup::Found)]), ..passed(0) };
+            finish(leader, &mut [restart(leader, sick, "a"), b, c], later).await
+        };
+        assert_eq!(placing(&Stores::new(), work).await[0].outcome, outcome);
+    }
 }
 
 #[tokio::test]

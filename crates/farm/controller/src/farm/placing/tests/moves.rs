@@ -72,6 +72,7 @@ async fn next_target(leader: &Leader, old: &mut FakeAgent) -> String {
         lost_attempts: Vec::new(),
         team: Default::default(),
         has_other_hosts,
+        search: None,
     };
     old.answer(&call, Ok(Answer::Spec(spec.into())));
     leader.farm().clusters[&call.cluster].moves.targets[0].clone()
