@@ -78,7 +78,7 @@ fn a_spread_cluster_that_is_stopped_with_no_leader_keeps_the_results_of_each_liv
         let report = nodes.lockstep(&["collect", &id, "--out", "out", "--json"]).exits(3);
         let report: Value = serde_json::from_str(&report.stdout).unwrap();
         let has_results = nodes.path(report["folder"].as_str().unwrap()).join("results/m1/left").exists();
-        let says_so = report["notices"].to_string().contains("it has no `results`");
+        let says_so = report["notices"].to_string().contains("`results` were not collected");
         assert_eq!((has_results, says_so), (true, false), "{report}");
         let logs = nodes.lockstep(&["logs", &id]).exits(if is_other_killed { 3 } else { 0 });
         assert_eq!(logs.stdout.matches("said").count(), if is_other_killed { 1 } else { 2 });
