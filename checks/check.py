@@ -155,6 +155,12 @@ class Checker:
             self._apply(run_rules.retry_tells_a_fix, entry["id"], entry)
         elif entry["kind"] == "edited":
             self._judge_edited(entry)
+        elif entry["kind"] == "chance":
+            self.seen["failures by chance"] += len(entry["failed"])
+            self.seen["failures by chance that lost an attempt"] += sum(
+                bool(it["retries"]) for line, it in entry["reports"].items() if line in entry["failed"]
+            )
+            self._apply(farm_rules.failures_stand, entry["id"], entry)
         elif entry["kind"] == "removal":
             self.seen[f"removed {entry['path'].split('/')[1]}"] += 1
             self._apply(farm_rules.stays_removed, entry["path"], entry)

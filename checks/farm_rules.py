@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import dropwhile, pairwise
 
-from history import Batch, Crash, Fault, Json, Removal, Reread, Resources, Takeover, Traffic, WrongStore
+from history import Batch, Chance, Crash, Fault, Json, Removal, Reread, Resources, Takeover, Traffic, WrongStore
 from run_rules import FAILURES, last_verdicts, was_cancelled, was_lost_while_cancelled
 
 MIB = 1 << 20
@@ -112,6 +112,14 @@ def verdicts_are_right(batch: Batch) -> Iterator[str]:
                 f"{report['name']} in {verdict['cluster']} is {report['outcome']}, not {expected}: "
                 f"{report['reason']}; lost attempts: {report['retries']}"
             )
+
+
+def failures_stand(chance: Chance) -> Iterator[str]:
+    if len(chance["reports"]) != chance["runs"]:
+        yield f"{chance['runs']} runs have {len(chance['reports'])} verdicts"
+    for line, report in chance["reports"].items():
+        if line in chance["failed"] and report["outcome"] != "fail":
+            yield f"an attempt had failed, and {report['id']} is {report['outcome']} after {report['retries']}"
 
 
 def same_as_stock_clock(outcomes: Counter[tuple[str, str]], references: dict[str, str]) -> Iterator[str]:

@@ -282,6 +282,17 @@ class Crash(TypedDict):
     text: str
 
 
+class Chance(TypedDict):
+    """A batch whose attempts fail by chance. A repeat goes by the first line that it prints."""
+
+    kind: Literal["chance"]
+    id: str
+    runs: int
+    failed: list[str]
+    """The repeats of which the farm showed an attempt as failed."""
+    reports: dict[str, Json]
+
+
 class Reread(TypedDict):
     """What a controller said on waking, and what the others had said while it was paused."""
 
@@ -341,7 +352,7 @@ class Resources(TypedDict):
 
 Work = Cluster | Batch | Featured | Suite | Replay | Search | Retry | Edited | Removal | Reference
 Teamwork = Access | Revocation | Capped | Weighed
-Entry = Work | Teamwork | Fault | Crash | Reread | WrongStore | Takeover | Traffic | Resources
+Entry = Work | Teamwork | Chance | Fault | Crash | Reread | WrongStore | Takeover | Traffic | Resources
 
 
 class Writer:

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import chance
 import features
 import resources
 from backups import go_back
@@ -275,6 +276,10 @@ class Recorder:
         for entry in ask_deposed_leader(farm, self.client, self.teams, name, source.with_verdicts()[0]):
             self.emit(entry)
 
+    def race(self, farm: Farm) -> None:
+        for entry in chance.run(farm, self.client, *self.new_work()):
+            self.emit(entry)
+
     def restore(self, farm: Farm) -> None:
         """It undoes work and leaves objects behind, so it comes after all the rest."""
         for is_lost in False, True:
@@ -360,6 +365,8 @@ class Recorder:
             print(time.strftime("%T"), f"round {number} of {self.options.rounds} is over", flush=True)
         if farm and not self.options.no_features:
             self.thread(lambda: self.feature(False, True, farm)).join()
+        if farm:
+            self.thread(lambda: self.race(farm)).join()
         if farm and len(farm.controllers) > 1:
             self.thread(lambda: self.depose(farm)).join()
         if farm:

@@ -159,7 +159,7 @@ class Record:
 def calm(runs: Callable[[str], tuple[int, Path]]) -> bytes:
     entries = list(history.read(runs("s3")[1]))
     end = next(index for index, entry in enumerate(entries) if entry["kind"] == "resources") + 1
-    later = [entry for entry in entries[end:] if entry["kind"] in ("reference", "wrong-store", "takeover")]
+    later = [entry for entry in entries[end:] if entry["kind"] in ("reference", "wrong-store", "takeover", "chance")]
     return pickle.dumps(entries[:end] + later)
 
 
@@ -406,6 +406,13 @@ def leaked_key(record: Record) -> None:
 
 def leaked_descriptors(record: Record) -> None:
     record.resources()["amounts"]["descriptors"]["agent0"] += 25
+
+
+def failure_that_a_later_attempt_hides(record: Record) -> None:
+    chance = next(entry for entry in record.entries if entry["kind"] == "chance")
+    line, report = next(iter(chance["reports"].items()))
+    chance["failed"].append(line)
+    report["outcome"] = "pass"
 
 
 def crash_that_passes(record: Record) -> None:
@@ -807,6 +814,7 @@ PLANTS = [
     (leaked_key, "no_leak"),
     (leaked_descriptors, "no_leak"),
     (crash_that_passes, "verdicts_are_right"),
+    (failure_that_a_later_attempt_hides, "failures_stand"),
     (computing_that_is_not_charged, "verdicts_are_right"),
     (cancellation_that_nobody_asked_for, "verdicts_are_right"),
     (crash_behind_a_cancellation, "verdicts_are_right"),
