@@ -231,6 +231,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 - [A node that shuts down in order](graceful-node-shutdown.md). A supervisor can ask to be the only process that gets `TERM`, so that the kubelet stops its pods in order.
 - [A team's own suite, with a fork for each test](suites.md). A user's own suite runs inside the cluster, with a branch for each test. A test passes only if its runner says so.
 - [Tests are listed and counted as their runners do](tests-by-their-runners.md). A skip is an outcome of its own, every fork of pytest collects the whole suite, and a parameter is known by its value.
+- [Other tools' input means what it means to them](other-tools-input.md). Every refusal of a stand-in fails the episode unless it is listed as harmless, and Compose's ports and files follow Compose.
 - [A `kind` and a `docker` inside the test](stand-ins-for-kind.md). The test gets a `kind` and a `docker` of Lockstep's own, and images are built on the user's machine before the run.
 - [What the Kubernetes table still lacks](kubernetes-next.md). This is no decision, but a list of what the table still lacks.
 

@@ -749,6 +749,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 |---|---|---|---|---|
 | [backslash-in-a-command-is-misread](backslash-in-a-command-is-misread.md) | A backslash in a command was misread | compose | false pass | fixed |
 | [bridge-mode-joins-the-projects-network](bridge-mode-joins-the-projects-network.md) | `network_mode: bridge` put a service on the project's network | compose | false pass | fixed |
+| [compose-file-variable-is-ignored-and-the-override-merged](compose-file-variable-is-ignored-and-the-override-merged.md) | `COMPOSE_FILE` was ignored, and the usual override merged | compose | false pass | fixed |
 | [compose-run-passes-before-its-tests-end](compose-run-passes-before-its-tests-end.md) | A Compose run passed before its tests had ended | compose | false pass | fixed |
 | [corrupt-of-a-hidden-file-passes](corrupt-of-a-hidden-file-passes.md) | A `corrupt` passed that hit a file beneath a mount | compose | false pass | fixed |
 | [corrupt-pattern-spares-a-shared-volume-and-passes](corrupt-pattern-spares-a-shared-volume-and-passes.md) | A `corrupt` of own and shared files passes, though it spares the shared | compose | false pass | fixed |
@@ -760,6 +761,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [link-that-a-job-turns-is-mounted-old](link-that-a-job-turns-is-mounted-old.md) | A link that a job turned was mounted as it was | compose | false pass | fixed |
 | [misspelt-set-is-ignored-for-compose](misspelt-set-is-ignored-for-compose.md) | A misspelt `--set` is ignored for a Compose file | compose | false pass | fixed |
 | [mount-through-a-link-is-empty](mount-through-a-link-is-empty.md) | A mount through a link was empty | compose | false pass | fixed |
+| [placeholders-stay-in-a-services-roles-and-actions](placeholders-stay-in-a-services-roles-and-actions.md) | Placeholders stayed in a service's roles and actions | compose | false pass | fixed |
 | [power-loss-after-a-freeze-spares-a-shared-volume-and-passes](power-loss-after-a-freeze-spares-a-shared-volume-and-passes.md) | A power loss after a freeze spared a shared volume, and passed | compose | false pass | fixed |
 | [reset-beside-extends-is-ignored](reset-beside-extends-is-ignored.md) | `!reset` beside `extends` did nothing | compose | false pass | fixed |
 | [restarted-service-keeps-a-replaced-file](restarted-service-keeps-a-replaced-file.md) | A restarted service kept a replaced file | compose | false pass | fixed |
@@ -814,6 +816,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [override-of-a-tmpfs-or-secret-mounts-both](override-of-a-tmpfs-or-secret-mounts-both.md) | An override of a tmpfs or a secret mounted both | compose | wrong answer | fixed |
 | [post-start-runs-again-at-each-restart](post-start-runs-again-at-each-restart.md) | `post_start` hooks ran again at each restart | compose | wrong answer | fixed |
 | [privileged-hook-has-no-privilege](privileged-hook-has-no-privilege.md) | A privileged hook had no privilege | compose | wrong answer | fixed |
+| [published-port-leads-the-test-to-another-service](published-port-leads-the-test-to-another-service.md) | A published port led the test to another service | compose | wrong answer | fixed |
 | [read-only-volume-differs-between-services](read-only-volume-differs-between-services.md) | A read-only volume differed between services | compose | wrong answer | fixed |
 | [removed-subfolder-of-a-private-mount-is-not-made-again](removed-subfolder-of-a-private-mount-is-not-made-again.md) | A removed subfolder of a private mount was not made again | compose | wrong answer | fixed |
 | [restart-policy-starts-a-service-during-its-shutdown](restart-policy-starts-a-service-during-its-shutdown.md) | A restart policy started a service during its shutdown | compose | wrong answer | fixed |
@@ -870,6 +873,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [pods-can-open-only-1024-files](pods-can-open-only-1024-files.md) | Pods could open only 1,024 files | kubernetes | wrong answer | fixed |
 | [power-loss-damages-a-never-pulled-image-for-good](power-loss-damages-a-never-pulled-image-for-good.md) | A power loss damaged a never-pulled image for good | kubernetes | loss | fixed |
 | [power-loss-in-a-pull-leaves-an-image-that-cannot-be-pulled](power-loss-in-a-pull-leaves-an-image-that-cannot-be-pulled.md) | A power loss in a pull left an image that could not be pulled | kubernetes | wrong answer | fixed |
+| [kind-create-accepts-a-mounted-file-that-the-suite-has-changed](kind-create-accepts-a-mounted-file-that-the-suite-has-changed.md) | `kind create` accepted a mounted file that the suite had changed | kubernetes | false pass | fixed |
+| [only-failed-runs-another-parameter-and-finds-no-failure](only-failed-runs-another-parameter-and-finds-no-failure.md) | `--only-failed` ran another parameter, and found no failure | kubernetes | false pass | fixed |
+| [refused-docker-build-with-a-flag-in-front-passes](refused-docker-build-with-a-flag-in-front-passes.md) | A refused `docker build` with a flag in front passed | kubernetes | false pass | fixed |
 | [tracked-tests-vanish-when-git-refuses-the-checkout](tracked-tests-vanish-when-git-refuses-the-checkout.md) | Tracked tests vanished when git refused the checkout | kubernetes | false pass | fixed |
 | [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | kubernetes | false pass | fixed |
 | [a-read-only-mount-could-be-written](a-read-only-mount-could-be-written.md) | A kind file's `readOnly` mount could be written | kubernetes | false pass | fixed |
@@ -888,12 +894,16 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [the-tests-copy-lost-tests-and-kept-a-secret](the-tests-copy-lost-tests-and-kept-a-secret.md) | The test's copy lost tests, and kept a secret | kubernetes | false pass | fixed |
 | [a-stage-past-the-limit](a-stage-past-the-limit.md) | A run started from a stage that lay past its limit | kubernetes | wrong answer | fixed |
 | [a-suite-lacked-its-environment-or-began-early](a-suite-lacked-its-environment-or-began-early.md) | A suite lacked its environment, or began too early | kubernetes | wrong answer | fixed |
+| [apply-does-not-wait-for-on-delete-workloads](apply-does-not-wait-for-on-delete-workloads.md) | `apply` did not wait for `OnDelete` workloads | kubernetes | wrong answer | fixed |
 | [cut-first-boot-loses-a-nodes-mounts](cut-first-boot-loses-a-nodes-mounts.md) | A first boot that was cut short lost a node's mounts | kubernetes | wrong answer | fixed |
 | [each-breaks-a-makefile-that-sets-pythonpath](each-breaks-a-makefile-that-sets-pythonpath.md) | `--each` broke a Makefile that sets `PYTHONPATH` | kubernetes | wrong answer | fixed |
 | [each-fails-pytest-tests-that-are-named-in-two-files](each-fails-pytest-tests-that-are-named-in-two-files.md) | `--each` failed pytest tests that are named in two files | kubernetes | wrong answer | fixed |
+| [helm-set-joins-a-list-into-one-item](helm-set-joins-a-list-into-one-item.md) | A `helm` step's `set` joined a list into one item | kubernetes | wrong answer | fixed |
 | [install-steps-lacked-what-links-lead-to](install-steps-lacked-what-links-lead-to.md) | Install steps lacked the files that links lead to | kubernetes | wrong answer | fixed |
+| [kind-load-refuses-an-oci-archive](kind-load-refuses-an-oci-archive.md) | `kind load` refused an OCI archive | kubernetes | wrong answer | fixed |
 | [kubeadm-1.33-fails-preflight](kubeadm-1.33-fails-preflight.md) | kubeadm 1.33 refused a guest in its preflight check | kubernetes | wrong answer | fixed |
 | [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | kubernetes | wrong answer | fixed in the example |
+| [node-labels-patch-removes-the-zone-label](node-labels-patch-removes-the-zone-label.md) | A patch of `node-labels` removed the zone's label | kubernetes | wrong answer | fixed |
 | [one-skipped-test-fails-a-suite-that-has-faults](one-skipped-test-fails-a-suite-that-has-faults.md) | One skipped test failed a suite that had faults | kubernetes | wrong answer | fixed |
 | [upgrade-returns-before-the-control-plane-restarts](upgrade-returns-before-the-control-plane-restarts.md) | An upgrade returned just before the control plane restarted | kubernetes | wrong answer | fixed |
 | [power-loss-in-an-upgrade-ends-the-control-plane](power-loss-in-an-upgrade-ends-the-control-plane.md) | A power loss in an upgrade ended the control plane for good | kubernetes | wrong answer | fixed |
@@ -913,6 +923,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [batch-counts-a-skipped-test-as-passed](batch-counts-a-skipped-test-as-passed.md) | A farm counted a skipped test as passed | kubernetes | lesser | fixed |
 | [clue-goes-by-the-exit-code-alone](clue-goes-by-the-exit-code-alone.md) | A finished job was named as a crash, and a server that kept exiting with 0 was not | kubernetes | lesser | fixed |
 | [wiped-node-gives-back-volumes-that-only-root-can-write](wiped-node-gives-back-volumes-that-only-root-can-write.md) | A wiped node gave back volumes that only root could write to | kubernetes | wrong answer | fixed |
+| [kind-files-with-empty-keys-are-refused](kind-files-with-empty-keys-are-refused.md) | Kind files with empty keys were refused | kubernetes | lesser | fixed |
 
 ## Images and uploads
 
@@ -1080,6 +1091,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [running-branch-toml-deletes-it](running-branch-toml-deletes-it.md) | Running a `branch.toml` deleted it, and the failure's recording | results | loss | fixed |
 | [second-collect-destroys-only-good-copy](second-collect-destroys-only-good-copy.md) | A second `collect` destroyed the only good copy | results | loss | fixed |
 | [slow-reader-cancels-a-tied-batch](slow-reader-cancels-a-tied-batch.md) | A slow reader cancelled a tied batch | results | loss | fixed |
+| [folder-run-skips-an-episode-that-has-only-a-test-table](folder-run-skips-an-episode-that-has-only-a-test-table.md) | A folder's run skipped an episode that has only a `[test]` table | results | false pass | fixed |
 | [page-shows-untested-batches-as-green](page-shows-untested-batches-as-green.md) | The page showed untested and cancelled batches as green | results | false pass | fixed |
 | [run-takes-verdicts-of-another-batch](run-takes-verdicts-of-another-batch.md) | `run` took the verdicts of a later batch of the same name | results | false pass | fixed |
 | [small-slips-of-suites-causes-and-python](small-slips-of-suites-causes-and-python.md) | Small slips of suites, causes and the Python client | results | false pass | fixed |

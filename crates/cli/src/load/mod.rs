@@ -127,8 +127,13 @@ impl Overrides {
         let variables =
             std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
         let (profiles, env_files) = (self.profile.clone(), self.env_file.clone());
-        let project =
-            ComposeProject { files: self.override_files.clone(), profiles, env_files, variables: variables.collect() };
+        let project = ComposeProject {
+            files: self.override_files.clone(),
+            profiles,
+            env_files,
+            variables: variables.collect(),
+            ..<_>::default()
+        };
         let mut loader = Loader::new(programs, &self.set)
             .with_duration(self.duration)
             .with_verdicts(&self.verdict)

@@ -44,8 +44,20 @@ fn left_at(replay: Episode, at_ns: u64) -> Episode {
     episode
 }
 
+/// Whether its command, which only flags and their values come before, is `cp`.
+fn copies_files(arguments: &[String]) -> bool {
+    let is_value = |nth: usize| nth > 0 && arguments[nth - 1].starts_with('-') && !arguments[nth - 1].contains('=');
+    let mut words = arguments.iter().enumerate();
+    words.find(|(nth, word)| !word.starts_with('-') && !is_value(*nth)).is_some_and(|(_, word)| word == "cp")
+}
+
 impl Kubectl {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
+        if copies_files(&self.arguments) {
+            let help = "use `exec POD -- cat FILE`, and redirect its output";
+            return Err(Exit::BAD_INPUT
+                .because(format!("kubectl runs on a node, so `cp` cannot reach your files\n help: {help}")));
+        }
         let (run, mut interrupt) = (Results::find_one(&self.source, &self.farm)?, Interrupt::catch()?);
         let mut episode = interrupt.or(self.episode(&run)).await?;
         let temporary = match self.farm.is_given() {
@@ -89,5 +101,17 @@ impl Kubectl {
             node.ok_or_else(|| Exit::BAD_INPUT.because("no node is running at that time; choose another with --at"))?;
         let command = Vec::from_iter(["kubectl".to_owned()].into_iter().chain(self.arguments.iter().cloned()));
         run_in_member(client, cluster.id, node, &command, printer).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_the_command_cp_copies_files() {
+        let copies = |line: &str| super::copies_files(&Vec::from_iter(line.split(' ').map(str::to_owned)));
+        assert_eq!(
+            ["cp a:b c", "-n x --v=2 cp a:b c", "get node cp", "-n cp get pods"].map(copies),
+            [true, true, false, false]
+        );
     }
 }

@@ -125,3 +125,10 @@ fn a_member_that_does_not_get_the_shells_program_has_a_notice() {
         assert_eq!((said.contains(&notice), said.contains("your shell")), (has_notice, has_notice), "{said}");
     }
 }
+
+#[test]
+fn a_file_with_only_a_test_table_is_an_episode_unless_that_table_is_another_programs() {
+    let scratch = with_episodes(&["s/a.toml"]);
+    scratch.write("s/suite.toml", "test.command = ['false']").write("s/bunfig.toml", "test.preload = ['a.ts']");
+    assert_eq!(names(scratch.lockstep(&["check", "--json", "s"])), ["a", "suite"]);
+}

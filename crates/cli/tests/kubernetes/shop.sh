@@ -5,8 +5,11 @@ get() { busybox timeout 5 busybox wget -qO- "$1"; }
 field() { kubectl get "$1" -o "jsonpath={$2}"; }
 [ "$(kubectl config current-context)" = kind-kind ]
 kubectl get configmap seed
+[ "$(field statefulset/manual .status.readyReplicas) $(field daemonset/manual .status.numberReady)" = "1 2" ]
+kubectl delete --filename manual.yaml --cascade=foreground
 kubectl config set-context --current --namespace shop
 kubectl get shelves/shop
+[ "$(field configmap/list .data.second)" = b ]
 kubectl get events | grep ErrImage && exit 1
 
 sleep 2

@@ -91,7 +91,6 @@ const SERVICE_KEYS: &[(&str, Rule)] = &[
     ("platform", One),
     ("ports", Added),
     ("post_start", Added),
-    ("pre_stop", WithoutEffect),
     ("privileged", One),
     ("profiles", WORDS),
     ("pull_policy", WithoutEffect),

@@ -8,6 +8,7 @@ mod keys;
 mod merge;
 mod networks;
 mod node;
+mod overrides;
 mod ports;
 mod privileges;
 mod scalars;
@@ -22,7 +23,7 @@ use lockstep_episode::{ComposeProject, ComposeServices, FaultClass, FileError, M
 use networks::Networks;
 use node::{Map, Node, Value, whole_file};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     path::{Path, PathBuf},
 };
 use variables::Variables;
@@ -45,9 +46,10 @@ pub fn read(asked: &ComposeProject) -> Result<ComposeServices> {
     let first = asked.files.first().cloned().unwrap_or_default();
     let folder = files::folder_of(&first);
     let mut variables = top_variables(asked, folder)?;
+    let files = if asked.finds_overrides { overrides::find(&first, &variables)? } else { asked.files.clone() };
     let empty = || whole_file(&first, "it has no enabled services", "add `services:`, or give a --profile");
     let load = |variables: &Variables| {
-        let top = files::load(&asked.files, folder, variables, 0)?;
+        let top = files::load(&files, folder, variables, 0)?;
         top.get("services").ok_or_else(empty)?.with(Value::Map(top.clone())).keys()
     };
     // The files may use the name that they give.
@@ -61,18 +63,16 @@ pub fn read(asked: &ComposeProject) -> Result<ComposeServices> {
     top.finish()?;
 
     let mut project = Project { name, variables, services: services.clone(), networks, volumes };
-    let (mut members, mut ports) = (Vec::new(), BTreeMap::new());
+    let (mut members, mut ports) = (Vec::new(), ports::Ports::default());
     for (name, node) in &services {
         let replicas = project.members(name, node)?;
-        for first in replicas.iter().take(1) {
-            ports.extend(ports::published(node).into_iter().map(|(outer, inner)| (outer, (first.name.clone(), inner))));
-        }
+        replicas.iter().filter(|_| asked.publishes_ports).try_for_each(|replica| ports.publish(node, &replica.name))?;
         members.extend(replicas);
     }
     project.networks.attach(&mut members)?;
     project.volumes.binds.attach(&mut members);
     spare_jobs(&mut members);
-    Ok(ComposeServices { members, ports, variables: project.variables.used.take() })
+    Ok(ComposeServices { members, ports: ports.finish(), variables: project.variables.used.take() })
 }
 
 fn top_variables(asked: &ComposeProject, folder: &Path) -> Result<Variables> {

@@ -31,11 +31,10 @@ fn capabilities(list: &Node) -> Result<(bool, u64)> {
     })
 }
 
-/// A service that drops any is left with those that Docker would give it. Any other has all, as plain members do.
+/// Those that Docker would not give it.
 pub fn dropped_capabilities(keys: &mut Keys) -> Result<Vec<u8>> {
     let kept = match (keys.or_default("cap_add", capabilities)?, keys.or_default("cap_drop", capabilities)?) {
         _ if keys.or_default("privileged", Node::flag)? => ALL,
-        (_, (false, 0)) => ALL,
         ((true, _), (_, dropped)) => !dropped,
         ((_, added), (true, _)) => added,
         ((_, added), (_, dropped)) => USUAL & !dropped | added,

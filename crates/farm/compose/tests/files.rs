@@ -29,6 +29,7 @@ fn what_is_wrong_or_unsupported_is_named() {
     for (keys, said) in [
         ("network_mode: host", ":4: `network_mode: host` is not supported"),
         ("pid: host", ":4: `pid` is not supported"),
+        ("pre_stop: [{command: x}]", ":4: `pre_stop` is not supported"),
         ("cap_drop: [NET_RAV]", "did you mean `NET_RAW`?"),
         ("comand: x", "did you mean `command`?"),
         ("deploy: {resources: {reservations: {devices: [x]}}}", "`devices` is not supported"),
@@ -180,4 +181,60 @@ fn version_3_knew_no_hooks_privilege_and_no_way_to_a_mounted_path() {
         episode
     });
     assert_eq!(old, new);
+}
+
+/// Loads `e.toml` from among these files.
+fn load_among(files: &[(&str, &str)]) -> Result<lockstep_episode::Episode, FileError> {
+    let folder = tempfile::tempdir().unwrap();
+    files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
+    load(&folder.path().join("e.toml"))
+}
+
+#[test]
+fn a_service_has_dockers_capabilities() {
+    let project = "services: {a: {image: x}, b: {image: x, cap_add: [NET_ADMIN]}, c: {image: x, privileged: true}}";
+    let episode = load_among(&[("e.toml", "compose = 'c.yaml'"), ("c.yaml", project)]).unwrap();
+    let kept = |member: &lockstep_episode::Member| {
+        member
+            .service
+            .as_ref()
+            .unwrap()
+            .dropped_capabilities
+            .iter()
+            .fold((1u64 << 41) - 1, |bits, it| bits & !(1 << it))
+    };
+    assert_eq!(Vec::from_iter(episode.members.iter().map(kept)), [0xa804_25fb, 0xa804_35fb, 0x1ff_ffff_ffff]);
+}
+
+#[test]
+fn compose_file_chooses_the_overrides_unless_they_are_named() {
+    let command = |named: &str, variables: &str| {
+        let files = [
+            ("e.toml", &*format!("compose = {named}")),
+            (".env", variables),
+            ("compose.yaml", "services: {a: {image: x, command: alone}}"),
+            ("compose.override.yaml", "services: {a: {command: usual}}"),
+            ("ci.yaml", "services: {a: {image: x, command: ci}}"),
+        ];
+        load_among(&files).map_or_else(|error| error.to_string(), |episode| episode.members[0].command.join(" "))
+    };
+    assert_eq!(command("'compose.yaml'", "COMPOSE_FILE=./compose.yaml:ci.yaml"), "ci");
+    assert_eq!(command("'compose.yaml'", "COMPOSE_FILE=compose.yaml,ci.yaml\nCOMPOSE_PATH_SEPARATOR=,"), "ci");
+    assert_eq!(command("'compose.yaml'", "COMPOSE_FILE=compose.yaml"), "alone");
+    assert_eq!(command("'compose.yaml'", "COMPOSE_FILE="), "usual");
+    assert_eq!(command("['compose.yaml']", "COMPOSE_FILE=compose.yaml:ci.yaml"), "alone");
+    assert_eq!(command("'ci.yaml'", "COMPOSE_FILE=compose.yaml:compose.override.yaml"), "ci");
+    assert!(command("'compose.yaml'", "COMPOSE_FILE=ci.yaml").contains("COMPOSE_FILE has Compose begin with ci.yaml"));
+}
+
+#[test]
+fn a_services_roles_actions_and_last_command_are_filled_as_a_members() {
+    let file = "compose = 'c.yaml'\nvars.mode = 'quick'\n[service.db]\non_failure = ['{mode}']
+        roles.leader.command = ['{name}']\nactions.stall = { run = ['{index}'], undo = ['{ip}'] }";
+    let episode =
+        load_among(&[("e.toml", file), ("c.yaml", "services: {a: {image: x}, db: {image: x, scale: 2}}")]).unwrap();
+    let db = &episode.members[2];
+    let (stall, address) = (&db.actions["stall"], db.service.as_ref().unwrap().networks[0].address.to_string());
+    let words = [&db.on_failure, &db.roles["leader"].command, &stall.run, &stall.undo].map(|it| it.join(" "));
+    assert_eq!(words, ["quick", "db-2", "1", &address]);
 }

@@ -20,7 +20,7 @@ use std::{
 
 /// It stands before the real `docker`. It takes a [`Note`] before each build, and lists those of the builds that succeed.
 const OBSERVER: &str = r#"#!/bin/sh
-case " $1 $2 " in *" build "*) ;; *) PATH=$LOCKSTEP_BUILD_PATH exec docker "$@" ;; esac
+case " $* " in *" build "* | *" b "*) ;; *) PATH=$LOCKSTEP_BUILD_PATH exec docker "$@" ;; esac
 "$LOCKSTEP_NOTE_PROGRAM" "$LOCKSTEP_NOTE_FLAG" "$@" > "${0%/*}/$$" || exit
 PATH=$LOCKSTEP_BUILD_PATH docker "$@" && echo $$ >> "${0%/*}/calls"
 "#;

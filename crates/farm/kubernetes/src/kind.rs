@@ -10,7 +10,7 @@ use crate::{
 use ipnet::IpNet;
 use lockstep_episode::{GuestFile, Invalid, Kubernetes, Source, plain_path};
 use lockstep_node_plan::Software;
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde::{Deserialize, Deserializer, Serialize, de::IgnoredAny};
 use std::{
     collections::BTreeMap,
     fs,
@@ -62,15 +62,21 @@ struct File {
     kind: String,
     api_version: String,
     name: Option<String>,
+    #[serde(deserialize_with = "or_default")]
     nodes: Vec<NodeEntry>,
+    #[serde(deserialize_with = "or_default")]
     networking: Networking,
+    #[serde(deserialize_with = "or_default")]
     feature_gates: BTreeMap<String, bool>,
+    #[serde(deserialize_with = "or_default")]
     runtime_config: BTreeMap<String, String>,
+    #[serde(deserialize_with = "or_default")]
     kubeadm_config_patches: Vec<String>,
-    #[serde(rename = "kubeadmConfigPatchesJSON6902")]
+    #[serde(rename = "kubeadmConfigPatchesJSON6902", deserialize_with = "or_default")]
     json_patches: Vec<JsonPatch>,
+    #[serde(deserialize_with = "or_default")]
     containerd_config_patches: Vec<String>,
-    #[serde(rename = "containerdConfigPatchesJSON6902")]
+    #[serde(rename = "containerdConfigPatchesJSON6902", deserialize_with = "or_default")]
     containerd_json_patches: Vec<IgnoredAny>,
 }
 
@@ -78,27 +84,34 @@ struct File {
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
 struct Networking {
     ip_family: Option<String>,
+    #[serde(deserialize_with = "or_default")]
     api_server_port: i32,
     /// Nothing outside the episode can connect, whichever it is.
     api_server_address: Option<IgnoredAny>,
     pod_subnet: Option<String>,
     service_subnet: Option<String>,
-    #[serde(rename = "disableDefaultCNI")]
+    #[serde(rename = "disableDefaultCNI", deserialize_with = "or_default")]
     disable_default_cni: bool,
     kube_proxy_mode: Option<String>,
+    #[serde(deserialize_with = "or_default")]
     dns_search: Vec<IgnoredAny>,
 }
 
 #[derive(Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
 struct NodeEntry {
+    #[serde(deserialize_with = "or_default")]
     role: Role,
     image: Option<String>,
+    #[serde(deserialize_with = "or_default")]
     labels: BTreeMap<String, String>,
+    #[serde(deserialize_with = "or_default")]
     extra_mounts: Vec<Mount>,
+    #[serde(deserialize_with = "or_default")]
     extra_port_mappings: Vec<PortMapping>,
+    #[serde(deserialize_with = "or_default")]
     kubeadm_config_patches: Vec<String>,
-    #[serde(rename = "kubeadmConfigPatchesJSON6902")]
+    #[serde(rename = "kubeadmConfigPatchesJSON6902", deserialize_with = "or_default")]
     json_patches: Vec<JsonPatch>,
 }
 
@@ -107,7 +120,7 @@ struct NodeEntry {
 struct Mount {
     host_path: PathBuf,
     container_path: String,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     read_only: bool,
     /// Guests have no SELinux, and nothing is mounted below the host's path while they run.
     #[serde(rename = "selinuxRelabel")]
@@ -120,10 +133,15 @@ struct Mount {
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 struct PortMapping {
     container_port: u16,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     host_port: i32,
     listen_address: Option<String>,
     protocol: Option<String>,
+}
+
+/// To kind, a key with nothing after it is as good as none.
+fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
 }
 
 pub fn refusal(message: impl AsRef<str>, help: impl Into<String>) -> Invalid {
@@ -153,6 +171,16 @@ impl Layout {
         let common = patches::read(&file.kubeadm_config_patches, &file.json_patches)?;
         let software = software::of(asked, &file.containerd_config_patches)?;
         let File { name, networking, feature_gates, runtime_config, .. } = file;
+        let name = asked.name.clone().or(name).filter(|name| !name.is_empty()).unwrap_or("kind".into());
+        if name.contains('.') || name.starts_with(|first: char| !first.is_ascii_alphabetic()) {
+            let help = "start it with a letter and use no dot, since the nodes' host names begin with it";
+            let message = format!("the cluster's `name` cannot be {name}");
+            return Err(if asked.name.is_some() {
+                Invalid::new("name", message, help)
+            } else {
+                refusal(message, help)
+            });
+        }
         let is_dual_stack = match asked.ip_family.as_deref().or(networking.ip_family.as_deref()).unwrap_or("ipv4") {
             "ipv4" => false,
             "dual" => true,
@@ -185,7 +213,7 @@ impl Layout {
         Ok(Self {
             is_dual_stack,
             has_ecdsa_keys,
-            name: asked.name.clone().or(name).unwrap_or("kind".into()),
+            name,
             nodes: nodes.into_iter().map(|node| node.resolve(&common, asked)).collect::<Result<_, _>>()?,
             pod_subnet: networking.pod_subnet.unwrap_or(subnets(&pods_v4, &pods_v6)),
             service_subnet: networking.service_subnet.unwrap_or(subnets("10.96.0.0/16", "fd00:10:96::/112")),
@@ -207,8 +235,10 @@ impl File {
     fn read(path: &Path) -> Result<Self, Invalid> {
         let text =
             fs::read_to_string(path).map_err(|error| Invalid::new("config", error.to_string(), "name a kind file"))?;
-        let file: Self = serde_saphyr::from_str(&text)
+        let documents: Vec<Self> = serde_saphyr::from_multiple(&text)
             .map_err(|error| refusal(error.to_string().trim_start_matches("error: "), "correct it"))?;
+        // kind reads only the first.
+        let file = documents.into_iter().next().unwrap_or_default();
         if (&*file.kind, &*file.api_version) != ("Cluster", "kind.x-k8s.io/v1alpha4") {
             return Err(refusal(
                 "`kind` and `apiVersion` are not Cluster and kind.x-k8s.io/v1alpha4",

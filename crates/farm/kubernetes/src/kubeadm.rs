@@ -36,11 +36,9 @@ pub fn configure(
 ) -> Result<plan::Node, Invalid> {
     let address = member_address(index);
     let addresses = if layout.is_dual_stack { format!("{address},{}", member_v6(index)) } else { address.to_string() };
-    let mut labels = node.labels.clone();
-    labels.extend(member.zone.clone().map(|zone| ("topology.kubernetes.io/zone".to_owned(), zone)));
     let mut registration = json!({
         "criSocket": "unix:///run/containerd/containerd.sock",
-        "kubeletExtraArgs": flags([("node-ip", Some(addresses)), ("node-labels", listed(&labels))]),
+        "kubeletExtraArgs": flags([("node-ip", Some(addresses)), ("node-labels", listed(&node.labels))]),
     });
     if layout.nodes.iter().all(|node| node.role == Role::ControlPlane) {
         registration["taints"] = json!([]);
@@ -106,6 +104,10 @@ pub fn configure(
     documents.push(join);
     patches::apply(&node.patches, &mut documents)?;
     documents.iter().try_for_each(check)?;
+    if let Some(zone) = &member.zone {
+        let is_registration = |it: &&mut Value| it["kind"] == "InitConfiguration" || it["kind"] == "JoinConfiguration";
+        documents.iter_mut().filter(is_registration).for_each(|document| add_zone(document, zone));
+    }
     let join = documents.pop().expect("it was just added");
     Ok(plan::Node {
         name: member.name.clone(),
@@ -116,6 +118,15 @@ pub fn configure(
         read_only: node.read_only.clone(),
         software: layout.software.clone(),
     })
+}
+
+/// It comes after the patches, since one of those replaces all of a node's labels.
+fn add_zone(document: &mut Value, zone: &str) {
+    const LABEL: &str = "topology.kubernetes.io/zone=";
+    let labels = document.pointer("/nodeRegistration/kubeletExtraArgs/node-labels").and_then(Value::as_str);
+    let others = labels.unwrap_or_default().split(',').filter(|it| !it.is_empty() && !it.trim().starts_with(LABEL));
+    let labels = Vec::from_iter(others.chain([&*format!("{LABEL}{zone}")])).join(",");
+    json_patch::merge(document, &json!({ "nodeRegistration": { "kubeletExtraArgs": { "node-labels": labels } } }));
 }
 
 /// Refuses what a patch has asked for and a node cannot do.

@@ -2,13 +2,17 @@
 
 use crate::{kind::Layout, steps::text_of};
 use lockstep_episode::{Invalid, Kubernetes, Member};
-use lockstep_node_plan::{Build, Outside, TRUSTED_PATH};
-use lockstep_stand_ins::{kind::default_config, whole_name};
+use lockstep_node_plan::{Build, Mounted, Outside, TRUSTED_PATH};
+use lockstep_stand_ins::{context::fingerprint_of_all, kind::default_config, whole_name};
 use oci_spec::distribution::Reference;
 use path_clean::PathClean;
 use reqwest::Url;
 use serde_json::{Value, json};
-use std::{collections::HashSet, fs};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    fs,
+    path::Path,
+};
 
 pub fn describe(asked: &Kubernetes, layout: &Layout, machines: Vec<String>) -> Result<Outside, Invalid> {
     let mut built = HashSet::new();
@@ -37,8 +41,10 @@ pub fn describe(asked: &Kubernetes, layout: &Layout, machines: Vec<String>) -> R
         return Err(Invalid::new("urls", format!("the port of {url} has both http and https"), "keep one of them"));
     }
     let kind_paths = asked.kind_paths.iter().map(|path| text_of(&asked.folder.join(path).clean()));
+    let config = as_kind_file(asked, layout);
     Ok(Outside {
-        config: as_kind_file(asked, layout),
+        mounts: mounts(&config, &asked.folder)?,
+        config,
         machines,
         has_install: !asked.install.is_empty(),
         images: crate::image_names(asked)?,
@@ -46,6 +52,17 @@ pub fn describe(asked: &Kubernetes, layout: &Layout, machines: Vec<String>) -> R
         urls: urls.into_iter().map(String::from).collect(),
         kind_paths: kind_paths.collect::<Result<_, _>>()?,
     })
+}
+
+fn mounts(config: &Value, folder: &Path) -> Result<BTreeMap<String, Mounted>, Invalid> {
+    let nodes = config["nodes"].as_array().into_iter().flatten();
+    let all =
+        nodes.filter_map(|node| node["extraMounts"].as_array()).flatten().filter_map(|it| it["hostPath"].as_str());
+    let mounted = |written: &str| {
+        let path = folder.join(written);
+        Ok((written.to_owned(), Mounted { path: text_of(&path)?, fingerprint: fingerprint_of_all(&path) }))
+    };
+    BTreeSet::from_iter(all).into_iter().map(mounted).collect()
 }
 
 /// Programs that bring their own OpenSSL or their own roots do not read the system's bundle unless they are told to.
@@ -58,7 +75,9 @@ pub fn trust_urls(outside: &Outside, test: &mut Member) {
 /// The layout has read the file already, and found it valid.
 fn as_kind_file(asked: &Kubernetes, layout: &Layout) -> Value {
     let text = asked.config.as_ref().and_then(|path| fs::read_to_string(path).ok());
-    let mut file = text.and_then(|text| serde_saphyr::from_str(&text).ok()).unwrap_or_else(default_config);
+    let mut file = text
+        .and_then(|text| serde_saphyr::from_multiple(&text).ok()?.into_iter().next())
+        .unwrap_or_else(default_config);
     if asked.workers.or(asked.control_planes).is_some() {
         file["nodes"] = layout.nodes.iter().map(|node| json!({ "role": node.role })).collect();
     }

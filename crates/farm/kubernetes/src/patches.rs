@@ -1,15 +1,14 @@
 //! A kind file's changes to kubeadm's documents.
 //!
-//! kubeadm's v1beta4 has lists of flags where v1beta3 has maps. Patches of either are merged as maps, so that one adds to the flags
-//! that are there.
+//! For every release that Lockstep has, kind writes those in the form v1beta3. That has maps of flags where v1beta4 has lists, and
+//! a patch that names no form may have either.
 
 use crate::kind::refusal;
 use lockstep_episode::Invalid;
 use serde::Deserialize;
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 
 pub const V1BETA3: &str = "kubeadm.k8s.io/v1beta3";
-const V1BETA4: &str = "kubeadm.k8s.io/v1beta4";
 const FLAGS: [&str; 5] = [
     "/apiServer/extraArgs",
     "/controllerManager/extraArgs",
@@ -65,30 +64,12 @@ pub fn read(merging: &[String], json: &[JsonPatch]) -> Result<Vec<Patch>, Invali
     Ok(all)
 }
 
-/// `documents` are for v1beta3, and stay so unless the patches are only for v1beta4. A file that has both means them for different releases.
+/// A file with patches for both forms means them for different releases.
 pub fn apply(patches: &[Patch], documents: &mut [Value]) -> Result<(), Invalid> {
-    let is_for = |patch: &Patch, version: &str| patch.api_version.as_deref() == Some(version);
-    let [has_earlier, has_later] = [V1BETA3, V1BETA4].map(|version| patches.iter().any(|patch| is_for(patch, version)));
-    let uses_later = has_later && !has_earlier;
-    for document in documents.iter_mut().filter(|document| uses_later && document["apiVersion"] == V1BETA3) {
-        document["apiVersion"] = V1BETA4.into();
-    }
-    let has_twin = |patch: &Patch| patches.iter().any(|other| other.kind == patch.kind && is_for(other, V1BETA3));
-    for patch in
-        patches.iter().filter(|patch| is_for(patch, V1BETA3) || patch.api_version.is_none() || !has_twin(patch))
-    {
-        patch.apply(documents)?;
-    }
-    for document in documents.iter_mut().filter(|_| uses_later) {
-        for pointer in FLAGS {
-            if let Some(flags) = document.pointer_mut(pointer)
-                && let Value::Object(map) = flags
-            {
-                *flags = map.iter().map(|(name, value)| json!({ "name": name, "value": value })).collect();
-            }
-        }
-    }
-    Ok(())
+    let is_ours = |patch: &Patch| patch.api_version.as_deref() == Some(V1BETA3);
+    let has_twin = |patch: &Patch| patches.iter().any(|other| other.kind == patch.kind && is_ours(other));
+    let mut meant = patches.iter().filter(|patch| is_ours(patch) || patch.api_version.is_none() || !has_twin(patch));
+    meant.try_for_each(|patch| patch.apply(documents))
 }
 
 impl Patch {
@@ -101,10 +82,9 @@ impl Patch {
                 "correct or remove it",
             ));
         };
-        let may_apply = matches!(change, Change::Merge(_)) || api_version.as_deref() != Some(V1BETA4);
-        if let Some(version) = api_version.as_ref().filter(|version| document["apiVersion"] != ***version || !may_apply)
-        {
-            let help = format!("write it in `kubeadmConfigPatches`, for {}", document["apiVersion"]);
+        if let Some(version) = api_version.as_ref().filter(|version| document["apiVersion"] != ***version) {
+            let help =
+                format!("kind ignores it for this release. Remove it, or write it for {}", document["apiVersion"]);
             return Err(refusal(format!("a patch of {kind} is for {version}"), help));
         }
         match change {

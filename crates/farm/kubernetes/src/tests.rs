@@ -211,6 +211,29 @@ fn patches_choose_kubeadms_form_and_add_to_its_flags() {
 }
 
 #[test]
+fn a_key_with_nothing_after_it_and_a_closing_line_change_nothing() {
+    let plain = node(&of_kind_file("").unwrap(), 0);
+    let node_keys =
+        "nodes:\n- role:\n  image:\n  labels:\n  extraMounts:\n  extraPortMappings:\n  kubeadmConfigPatches:\n---\n";
+    let top = "name:\nnodes:\nnetworking:\nfeatureGates:\nruntimeConfig:\ncontainerdConfigPatches:\n  # - none\n";
+    for text in [node_keys, top, "networking:\n  apiServerPort:\n  podSubnet:\n  disableDefaultCNI:\n"] {
+        assert_eq!(node(&of_kind_file(text).unwrap(), 0), plain, "{text}");
+    }
+    for name in ["e2e-v1.34", "3-nodes"] {
+        assert!(of_kind_file(&format!("name: {name}")).unwrap_err().to_string().contains("`name` cannot be"));
+    }
+}
+
+#[test]
+fn a_patch_of_a_nodes_labels_keeps_its_zone() {
+    let patch = "{ kind: InitConfiguration, nodeRegistration: { kubeletExtraArgs: { node-labels: ready=true } } }";
+    let episode = "[kubernetes]\nconfig = 'kind.yaml'\nzone = 'east'";
+    let (episode, _) = load_with(episode, &format!("kubeadmConfigPatches: ['{patch}']")).unwrap();
+    let labels = &node(&episode, 0).1.init[1]["nodeRegistration"]["kubeletExtraArgs"]["node-labels"];
+    assert_eq!(labels, "ready=true,topology.kubernetes.io/zone=east");
+}
+
+#[test]
 fn dual_stack_gives_each_node_and_subnet_both_families() {
     let (cluster, worker) = node(&load("[kubernetes]\nworkers = 1\nip_family = 'dual'"), 1);
     assert_eq!(worker.join["nodeRegistration"]["kubeletExtraArgs"]["node-ip"], "10.0.0.2,fd00::2");

@@ -7,7 +7,7 @@ pub mod evidence;
 mod outside;
 pub mod pods;
 
-pub use outside::{BUILDS_PATH, Build, Outside, TRUSTED_PATH, url_path};
+pub use outside::{BUILDS_PATH, Build, Mounted, Outside, TRUSTED_PATH, url_path};
 
 use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};

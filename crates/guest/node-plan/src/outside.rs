@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use std::collections::BTreeMap;
 
 /// Where the test has what the builds were seen to do, as JSON.
 pub const BUILDS_PATH: &str = "/lockstep/outside/builds.json";
@@ -23,6 +24,16 @@ pub struct Outside {
     pub urls: Vec<String>,
     /// Further places for `kind`.
     pub kind_paths: Vec<String>,
+    /// By each `hostPath` of the kind file, as it is written.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub mounts: BTreeMap<String, Mounted>,
+}
+
+/// A path of the user's machine that nodes have a copy of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mounted {
+    pub path: String,
+    pub fingerprint: Option<String>,
 }
 
 /// A command for the user's machine.

@@ -24,6 +24,14 @@ pub fn fingerprint(path: &Path) -> Option<String> {
     Some(format!("{:o} {}", found.permissions().mode() & 0o100, digest(&contents)))
 }
 
+/// Of a file, or of all the files in a folder, if there is one at this path or behind it.
+pub fn fingerprint_of_all(path: &Path) -> Option<String> {
+    let top = path.canonicalize().ok()?;
+    let walk = WalkDir::new(&top).sort_by_file_name().into_iter().filter_entry(|entry| entry.file_name() != ".git");
+    let line = |path: &Path| Some(format!("{:?} {}\n", path.strip_prefix(&top).ok()?, fingerprint(path)?));
+    Some(digest(String::from_iter(walk.flatten().filter_map(|entry| line(entry.path()))).as_bytes()))
+}
+
 /// As Docker's do, it starts at the top of the context, and takes all that is in a folder.
 struct Pattern(GlobMatcher);
 

@@ -66,31 +66,78 @@ pub struct BuildCall {
     output: Option<String>,
     #[arg(long, short)]
     pub quiet: bool,
+    #[arg(long)]
+    secret: Vec<String>,
     /// These change nothing that a pod could see.
     #[arg(long, aliases = ["rm", "force-rm", "no-cache", "pull", "provenance", "sbom"])]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "")]
     load: Vec<String>,
-    #[arg(long, aliases = ["progress", "network", "cache-from", "cache-to", "builder", "secret", "ssh", "add-host"])]
+    #[arg(long, aliases = ["progress", "network", "cache-from", "cache-to", "builder", "ssh", "add-host"])]
     label: Vec<String>,
+}
+
+/// They say where and how loudly Docker works, and take a value or not. Outside, the image must turn up all the same.
+const LEADING_FLAGS: [(&[&str], bool); 2] = [
+    (&["--builder", "--config", "--context", "-c", "--host", "-H", "--log-level", "-l"], true),
+    (&["--debug", "-D"], false),
+];
+
+/// Without the flags that come before a command's name, and with that in its shortest form.
+fn plain(words: &[String]) -> Vec<&str> {
+    fn skip_flags<'a, 'b>(mut words: &'a [&'b str]) -> &'a [&'b str] {
+        while let Some((name, value)) = words.first().map(|word| word.split_once('=').unwrap_or((word, "")))
+            && let Some((_, takes_value)) = LEADING_FLAGS.iter().find(|(names, _)| names.contains(&name))
+        {
+            words = words.get(1 + usize::from(*takes_value && value.is_empty())..).unwrap_or_default();
+        }
+        words
+    }
+    let all = Vec::from_iter(words.iter().map(String::as_str));
+    let Some((first, rest)) = skip_flags(&all).split_first() else { return Vec::new() };
+    match (*first, skip_flags(rest)) {
+        ("buildx" | "builder", ["build" | "b", rest @ ..]) => [&["build"], rest].concat(),
+        ("image", rest @ ["build" | "inspect" | "pull" | "save" | "tag", ..]) => rest.to_vec(),
+        ("buildx" | "builder", rest) => [&["buildx"], rest].concat(),
+        _ => [&[*first], rest].concat(),
+    }
+}
+
+/// A real kind finds its nodes so.
+fn is_of_real_kind(words: &[&str]) -> bool {
+    words.iter().any(|word| word.contains("io.x-k8s.kind.cluster"))
+}
+
+/// Whether a suite that ignores the failure of this command still has the cluster and the images that it believes it has.
+pub fn is_harmless(words: &[String], machines: &[String]) -> bool {
+    const ONLY_READ: &str = "diff events history images info inspect list logs ls port ps search stats top version";
+    const OF_IMAGES: &str = "login logout prune pull push remove rm rmi save";
+    const OF_CONTAINERS: &str = "connect cp create disconnect exec kill pause restart run start stop unpause wait";
+    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it == word);
+    let words = plain(words);
+    let names_a_node = words.iter().any(|word| machines.iter().any(|name| word.split(':').any(|it| it == name)));
+    match words[..] {
+        _ if is_of_real_kind(&words) => false,
+        [] | ["context" | "manifest" | "system" | "volume", ..] => true,
+        ["buildx", verb, ..] => is_in("create du inspect ls prune rm stop use version", verb),
+        ["compose", verb, ..] => is_in("config down logs ps version", verb),
+        ["container" | "image" | "network", verb, ..] | [verb, ..] => {
+            is_in(ONLY_READ, verb) || !names_a_node && (is_in(OF_IMAGES, verb) || is_in(OF_CONTAINERS, verb))
+        }
+    }
 }
 
 impl Call {
     pub fn parse(words: &[String]) -> Result<Self, Refusal> {
-        let words = match &Vec::from_iter(words.iter().map(String::as_str))[..] {
-            ["buildx" | "builder", "build", ..] | ["image", "build" | "inspect" | "pull" | "save" | "tag", ..] => {
-                &words[1..]
-            }
-            ["--version" | "-v"] | ["buildx", "version"] => return Ok(Self::Version),
-            all if all.iter().any(|word| word.contains("io.x-k8s.kind.cluster")) => {
-                let help =
-                    "name that program in `kind_paths` of [kubernetes], or have the suite run the `kind` on PATH";
-                return Err(Refusal::new("a real kind has asked for Docker's containers", help));
-            }
-            _ => words,
-        };
+        let words = plain(words);
+        if let ["--version" | "-v"] | ["buildx", "version"] = words[..] {
+            return Ok(Self::Version);
+        } else if is_of_real_kind(&words) {
+            let help = "name that program in `kind_paths` of [kubernetes], or have the suite run the `kind` on PATH";
+            return Err(Refusal::new("a real kind has asked for Docker's containers", help));
+        }
         let answers =
             "no containers, and only Docker's `build`, `pull`, `save`, `tag`, `images -q`, `inspect` and `version`";
-        crate::parse(words, answers)
+        crate::parse(&Vec::from_iter(words.into_iter().map(str::to_owned)), answers)
     }
 }
 
@@ -102,6 +149,9 @@ pub struct Recipe {
     target: Option<String>,
     /// The digests of their values, which may be secret.
     args: BTreeMap<String, String>,
+    /// Only their ids. As for Docker's cache, their values do not count.
+    #[serde(default)]
+    secrets: BTreeSet<String>,
 }
 
 /// A `docker build` that ran outside.
@@ -165,7 +215,10 @@ impl BuildCall {
             None => Some((arg.clone(), digest(variable(arg)?.as_bytes()))),
         });
         let file = self.file.as_ref().map_or(context.join("Dockerfile"), |file| folder.join(file).clean());
-        Ok(Recipe { context, file, target: self.target.clone(), args: args.collect() })
+        let id =
+            |secret: &String| secret.split(',').find_map(|it| it.strip_prefix("id=")).unwrap_or_default().to_owned();
+        let secrets = self.secret.iter().map(id).collect();
+        Ok(Recipe { context, file, target: self.target.clone(), args: args.collect(), secrets })
     }
 }
 
@@ -199,6 +252,8 @@ pub fn check_build(
         differs(&format!("the file {}", recipe.file.display()), &same)
     } else if recipe.target != asked.target {
         differs("another --target", &same)
+    } else if recipe.secrets != asked.secrets {
+        differs("another --secret", &same)
     } else if let Some(name) = args.find(|name| recipe.args.get(*name) != asked.args.get(*name)) {
         let help = format!("{same}. If the tests do not depend on it, add varying_args = [{name:?}] to the build");
         differs(&format!("another --build-arg {name}"), &help)

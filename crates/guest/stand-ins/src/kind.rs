@@ -2,10 +2,10 @@
 
 use crate::Refusal;
 use clap::{ArgAction::Set, Parser, Subcommand};
-use lockstep_node_plan::Outside;
+use lockstep_node_plan::{Mounted, Outside};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 /// The release whose command line this follows.
 pub const VERSION: &str = "0.33.0+lockstep";
@@ -102,6 +102,17 @@ impl Call {
     }
 }
 
+/// Whether a suite that ignores the failure of this command still has the cluster and the images that it believes it has.
+pub fn is_harmless(words: &[String]) -> bool {
+    match Call::parse(words) {
+        Ok(Call { command: Some(Command::Create(_) | Command::Load(Load::ImageArchive { .. })), .. }) => false,
+        // A pod that wants an image which the episode lacks cannot start.
+        Ok(Call { command: Some(Command::Load(_)), nodes, .. }) => nodes.is_empty(),
+        Ok(_) => true,
+        Err(_) => words.first().is_some_and(|it| ["completion", "export", "get", "help", "version"].contains(&&**it)),
+    }
+}
+
 /// How far the test has taken the episode's cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Life {
@@ -177,6 +188,26 @@ pub fn check_config(outside: &Outside, asked: &Value) -> Result<(), Refusal> {
         format!("this cluster's `{key}` is {}, and the episode's is {}", shown(&theirs[key]), shown(&ours[key])),
         "give [kubernetes] the suite's kind file as its `config`, or no nodes at all if the suite has no file",
     ))
+}
+
+/// Refuses a mount whose path, as `fingerprint_of` finds it now, differs from what the nodes were given. The test may lack
+/// files that those have, so one that is as it was `at_start` will do too.
+pub fn check_mounts(
+    outside: &Outside,
+    at_start: &BTreeMap<String, Option<String>>,
+    fingerprint_of: impl Fn(&str) -> Option<String>,
+) -> Result<(), Refusal> {
+    let differs = |(written, mount): &(&String, &Mounted)| {
+        let now = fingerprint_of(written);
+        now != mount.fingerprint && at_start.get(*written) != Some(&now)
+    };
+    outside.mounts.iter().find(differs).map_or(Ok(()), |(written, _)| {
+        let help = "make it before you run Lockstep, exactly as the suite does";
+        Err(Refusal::new(
+            format!("the nodes were given another {written} of `extraMounts` than the suite has now"),
+            help,
+        ))
+    })
 }
 
 pub fn check_name(ours: &str, asked: &str) -> Result<(), Refusal> {

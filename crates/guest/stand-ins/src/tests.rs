@@ -104,6 +104,7 @@ fn build(line: &str, digest_now: Option<&str>) -> Result<(), Refusal> {
 fn a_build_succeeds_only_if_the_same_one_ran_outside() {
     let same = [
         "build -t app:dev --build-arg V=1 --platform= .",
+        "--context default -D buildx --builder=ci b -t app:dev --build-arg V=1 .",
         "buildx build --load --rm --platform=linux/amd64 --tag docker.io/app:dev --build-arg=V -f ./Dockerfile /p/",
         "image build . --progress plain --provenance=false --label a=b -t app:dev --build-arg V=1 --build-arg COMMIT=",
     ];
@@ -117,6 +118,7 @@ fn a_build_succeeds_only_if_the_same_one_ran_outside() {
         ("-t app:dev --build-arg V=2 .", "--build-arg V"),
         ("-t app:dev --build-arg W=1 .", "--build-arg W"),
         ("-t app:dev -f - .", "standard input"),
+        ("-t app:dev --secret id=key,src=k .", "--secret"),
         ("-t app:dev --push .", "--push"),
         ("-t app:dev --platform linux/arm64 .", "linux/arm64"),
     ];
@@ -147,4 +149,35 @@ fn a_build_is_refused_if_the_test_lacks_a_file_that_the_image_took() {
     assert!(check("Dockerfile src/a.py", ".venv").unwrap_err().contains(r#"with ["src/local.env"], which"#));
     assert_eq!(check("Dockerfile src/a.py", ".venv src/local.env"), Ok(()));
     assert_eq!(check("Dockerfile src/a.py src/local.env", ".venv"), Ok(()));
+}
+
+#[test]
+fn a_refusal_fails_the_episode_unless_it_is_known_to_be_harmless() {
+    let of_docker = |line: &str| docker::is_harmless(&words(line), &words("kind-worker"));
+    let harmless = "ps -a;-H unix:///d rm -f old;run -d registry:2;image rm a;buildx --builder ci inspect;push a;\
+        logs kind-worker;network inspect kind;container stop other;compose down;system prune -f";
+    harmless.split(';').for_each(|line| assert!(of_docker(line), "{line}"));
+    let others = "--context default build .;buildx --builder ci build .;buildx b .;compose -f c.yaml build;compose up;\
+        --tlsverify build .;container commit a b;image load;buildx bake;tag a b;something new;stop kind-worker;\
+        cp a kind-worker:/a;network disconnect kind kind-worker;ps --filter label=io.x-k8s.kind.cluster";
+    others.split(';').for_each(|line| assert!(!of_docker(line), "{line}"));
+    let of_kind = |line: &str| kind::is_harmless(&words(line));
+    assert!("get nodes;get it all;delete cluster;load docker-image a".split(';').all(of_kind));
+    assert!(
+        !"create cluster;-q create it;build node-image;load image-archive a;load docker-image a --nodes b"
+            .split(';')
+            .any(of_kind)
+    );
+}
+
+#[test]
+fn a_mount_must_be_as_the_nodes_got_it_or_as_the_test_did() {
+    let mounted = lockstep_node_plan::Mounted { path: "/p/a".into(), fingerprint: Some("given".into()) };
+    let outside = Outside { mounts: [("a".into(), mounted)].into(), ..Outside::default() };
+    let is_taken = |(at_start, now): (Option<&str>, Option<&str>)| {
+        let at_start = [("a".into(), at_start.map(str::to_owned))].into();
+        kind::check_mounts(&outside, &at_start, |_| now.map(str::to_owned)).is_ok()
+    };
+    assert!([(None, None), (None, Some("given")), (Some("part"), Some("part"))].into_iter().all(is_taken));
+    assert!(![(None, Some("other")), (Some("given"), Some("other")), (Some("given"), None)].into_iter().any(is_taken));
 }

@@ -42,7 +42,7 @@ pub struct Plan {
     /// The programs of the user's shell that the episode names.
     pub tools: Vec<String>,
     /// The ports of the member's loopback that lead to a member and its port.
-    pub ports: BTreeMap<u16, (String, u16)>,
+    pub ports: BTreeMap<std::net::SocketAddr, (String, u16)>,
     /// What the command came to when it was compiled outside. These run in its place.
     pub compiled: Vec<Program>,
     /// The programs that the member takes from its host, each with what `--version` printed on the user's machine.

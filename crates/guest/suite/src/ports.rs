@@ -4,22 +4,19 @@ use anyhow::{Context, Result};
 use std::{
     collections::BTreeMap,
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, TcpListener, TcpStream},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     thread,
 };
 
-pub fn forward(ports: &BTreeMap<u16, (String, u16)>) -> Result<()> {
-    for (port, target) in ports {
-        for loopback in [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()] {
-            let listener = TcpListener::bind((loopback, *port)).with_context(|| format!("cannot publish {port}"))?;
-            let target = target.clone();
-            thread::spawn(move || {
-                for caller in listener.incoming().flatten() {
-                    let target = target.clone();
-                    thread::spawn(move || relay(&caller, &TcpStream::connect(target)?));
-                }
-            });
-        }
+pub fn forward(ports: &BTreeMap<SocketAddr, (String, u16)>) -> Result<()> {
+    for (address, target) in ports.clone() {
+        let listener = TcpListener::bind(address).with_context(|| format!("cannot publish {address}"))?;
+        thread::spawn(move || {
+            for caller in listener.incoming().flatten() {
+                let target = target.clone();
+                thread::spawn(move || relay(&caller, &TcpStream::connect(target)?));
+            }
+        });
     }
     Ok(())
 }

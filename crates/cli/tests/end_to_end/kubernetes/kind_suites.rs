@@ -85,6 +85,8 @@ fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
         ("nodes", "this cluster's `nodes`"),
         ("again", "used and deleted"),
         ("edit", "app/greeting"),
+        ("flag", "was built outside with another"),
+        ("unknown", "not supported"),
         ("inherited", "app/new.conf"),
         ("argument", "--build-arg FLAVOUR"),
         ("compiled", "tool/made"),

@@ -4,6 +4,8 @@ case $(cat /run/lockstep/branch) in
 *nodes) { cat kind.yaml && echo '  - role: worker'; } | kind create cluster --config - ;;
 *again) kubectl create configmap old && kind delete cluster && kind create cluster ;;
 *edit) echo edited > app/greeting && make image ;;
+*flag) echo edited > app/greeting && docker buildx --builder ci build -t shop:dev app ;;
+*unknown) docker compose -f compose.yaml build ;;
 *inherited) touch app/new.conf && make image ;;
 *argument) make image FLAVOUR=other ;;
 *compiled) make tool-image FLAVOUR=other ;;

@@ -29,6 +29,15 @@ docker save -o shop.tar shop:dev
 skopeo --insecure-policy copy --quiet docker-archive:shop.tar docker-archive:copy.tar:shop:dev
 gzip copy.tar
 kind load --name shop image-archive shop.tar copy.tar.gz
+# Skopeo would rewrite the image's configuration as it converted the archive.
+mkdir oci && tar -xf shop.tar -C oci --exclude manifest.json
+echo "{\"config\": {\"digest\": \"$(docker inspect --format '{{.Id}}' shop:dev)\"}}" > manifest
+read -r sum _ < <(sha256sum manifest) && mv manifest "oci/blobs/sha256/$sum"
+name='"annotations": {"org.opencontainers.image.ref.name": "shop:dev"}'
+echo "{\"manifests\": [{\"digest\": \"sha256:$sum\", $name}]}" > oci/index.json
+tar -cf oci.tar -C oci .
+zstd --quiet oci.tar
+kind load image-archive oci.tar oci.tar.zst
 
 kubectl run greeter --image shop:dev --image-pull-policy Never --restart Never
 kubectl wait pod/greeter --for jsonpath='{.status.phase}'=Succeeded --timeout 2m
@@ -48,3 +57,4 @@ kubectl get configmap seed tiny
 kind delete cluster --kubeconfig merged
 [ "$(kubectl config get-contexts --output name --kubeconfig merged)" = other ]
 [ -z "$(kind get clusters)" ]
+refused current-context kubectl config current-context

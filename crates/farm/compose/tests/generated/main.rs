@@ -56,6 +56,31 @@ fn odd_values_are_spelled_as_by_docker_compose() {
     assert_eq!(json!(ours.members[0].env), config(folder.path())["services"]["a"]["environment"]);
 }
 
+#[test]
+fn each_published_port_leads_where_docker_compose_says() {
+    let project = r#"services:
+      a: {image: x, ports: ["127.0.0.1:8001:80", "9000-9001:90-91/TCP", "53:53/udp", "70", "[::1]:8002:80"]}
+      b: {image: x, ports: ["127.0.0.2:8001:81", {target: 82, published: 8002, host_ip: 0.0.0.0}, "127.0.0.1::83"]}
+      c: {image: x, scale: 2, ports: ["8010-8011:80"]}"#;
+    let folder = tempfile::tempdir().unwrap();
+    let ports = |text: &str| {
+        std::fs::write(folder.path().join("compose.yaml"), text).unwrap();
+        let (files, publishes_ports) = (vec![folder.path().join("compose.yaml")], true);
+        lockstep_compose::read(&ComposeProject { files, publishes_ports, ..<_>::default() }).map(|it| it.ports)
+    };
+    let ours = ports(project).unwrap();
+    std::fs::write(folder.path().join("override.yaml"), "{}").unwrap();
+    assert_eq!(ports(&config(folder.path()).to_string()).unwrap(), ours);
+    let of_ipv4 =
+        ours.iter().filter(|(place, _)| place.is_ipv4()).map(|(place, (to, port))| format!("{place} {to}:{port}"));
+    let expected = "127.0.0.1:8001 a:80,127.0.0.1:8002 b:82,127.0.0.1:8010 c-1:80,127.0.0.1:8011 c-2:80,\
+        127.0.0.1:9000 a:90,127.0.0.1:9001 a:91,127.0.0.2:8001 b:81";
+    assert_eq!(Vec::from_iter(of_ipv4).join(","), expected);
+    assert_eq!(ours[&"[::1]:8002".parse().unwrap()], ("a".to_owned(), 80));
+    let clash = ports(&project.replace("127.0.0.2:", "")).unwrap_err().to_string();
+    assert!(clash.contains("`a` and `b` both publish the port 8001"), "{clash}");
+}
+
 fn config(folder: &Path) -> Value {
     let mut command = Command::new("docker-compose");
     command.args(["-f", "compose.yaml", "-f", "override.yaml", "config", "--format", "json"]).current_dir(folder);

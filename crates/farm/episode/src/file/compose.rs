@@ -6,12 +6,14 @@ use super::{
     include::Sources,
     syntax::{EpisodeFile, ServiceTable},
     values::{Duration, Listed},
+    vars::Vars,
 };
 use crate::{Episode, Invalid, Member, limits::DEFAULT_DURATION_NS, plain_path, suggest};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, de::Error};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
@@ -20,6 +22,10 @@ use std::{
 pub struct ComposeProject {
     /// Each is laid over those before it.
     pub files: Vec<PathBuf>,
+    /// Nobody has said which files go over the first, so they are found as Compose finds them.
+    pub finds_overrides: bool,
+    /// There is a `[test]` to use them.
+    pub publishes_ports: bool,
     pub profiles: Vec<String>,
     /// In place of the `.env` beside the first file.
     pub env_files: Vec<PathBuf>,
@@ -32,21 +38,12 @@ pub struct ComposeProject {
 pub struct ComposeServices {
     pub members: Vec<Member>,
     /// The published TCP ports, each with the member and the port that it leads to.
-    pub ports: BTreeMap<u16, (String, u16)>,
+    pub ports: BTreeMap<SocketAddr, (String, u16)>,
     /// The names of the variables that its files use.
     pub variables: BTreeSet<String>,
 }
 
 pub type ComposeReader = fn(&ComposeProject) -> Result<ComposeServices, FileError>;
-
-/// What Compose lays over a file that it has found by itself.
-fn usual_override(file: &Path) -> Option<PathBuf> {
-    const STEMS: [&str; 2] = ["compose", "docker-compose"];
-    let names = STEMS.iter().flat_map(|stem| ["yml", "yaml"].map(|ending| format!("{stem}.override.{ending}")));
-    STEMS
-        .contains(&file.file_stem()?.to_str()?)
-        .then(|| names.map(|it| file.with_file_name(it)).find(|it| it.exists()))?
-}
 
 pub fn is_compose_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "yaml" || extension == "yml")
@@ -78,16 +75,15 @@ impl ComposeProject {
         let named = file.compose.as_ref()?;
         let place = |path: &PathBuf| sources.folder_of(named).join(path);
         let files: Vec<_> = match &**named {
-            Listed::One(path) => [place(path)]
-                .into_iter()
-                .chain(usual_override(&place(path)).filter(|_| self.files.is_empty()))
-                .collect(),
+            Listed::One(path) => vec![place(path)],
             Listed::Many(paths) => paths.iter().map(place).collect(),
         };
         Some(Self {
             files: [&files[..], &self.files].concat(),
             profiles: [&self.profiles[..], &file.profiles].concat(),
             env_files: self.env_files.clone(),
+            finds_overrides: matches!(**named, Listed::One(_)) && self.files.is_empty(),
+            publishes_ports: file.test.is_some() && file.kubernetes.is_none(),
             variables: self.variables.clone().into_iter().chain(vars.clone()).collect(),
         })
     }
@@ -145,7 +141,7 @@ fn spare(member: &mut Member, path: &str) -> Result<(), Invalid> {
 }
 
 /// Lays the file's `[service.NAME]` tables over the services.
-pub fn adjust(file: &EpisodeFile, services: &mut [Member]) -> Result<(), Problem> {
+pub fn adjust(file: &EpisodeFile, vars: &Vars, services: &mut [Member]) -> Result<(), Problem> {
     if file.compose.is_none() && !file.profiles.is_empty() {
         return Err(Problem::at_top(Invalid::new("profiles", "there is no Compose file", "name one with `compose`")));
     }
@@ -164,12 +160,16 @@ pub fn adjust(file: &EpisodeFile, services: &mut [Member]) -> Result<(), Problem
             actions,
             spared,
         } = &**table;
-        for member in members_of(name, services).within(table)? {
+        for (index, member) in (0..).zip(members_of(name, services).within(table)?) {
             spared.iter().try_for_each(|path| spare(member, path)).within(table)?;
             (member.verdict, member.may_crash) = (*verdict, *may_crash);
             (member.results, member.follow) = (results.clone(), follow.clone());
             (member.roles, member.actions) = (roles.clone(), actions.clone());
             member.on_failure.clone_from(on_failure);
+            let address = member.service.iter().flat_map(|it| &it.networks).next().map(|it| it.address);
+            vars.of_member(&member.name, index, address.unwrap_or(Ipv4Addr::LOCALHOST))
+                .fill_errands(member)
+                .within(table)?;
             member.cpus = cpus.unwrap_or(member.cpus);
             member.memory_bytes = memory.map_or(member.memory_bytes, |size| size.0);
             member.disk_bytes = disk.map_or(member.disk_bytes, |size| size.0);

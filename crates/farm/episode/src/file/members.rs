@@ -53,11 +53,11 @@ pub fn expand<'a>(
             for (nth, table) in table.step.iter().map(|step| &step.machine).chain([&**table]).enumerate() {
                 let machine = member.machine_mut(nth);
                 machine.command = table.command.iter().map(|word| vars.fill(word)).collect::<Result<_, _>>()?;
-                machine.on_failure = table.on_failure.iter().map(|word| vars.fill(word)).collect::<Result<_, _>>()?;
+                machine.on_failure.clone_from(&table.on_failure);
+                vars.fill_errands(machine)?;
                 let fill = |(key, value): (&String, &String)| Ok((key.clone(), vars.fill(value)?));
                 machine.env = table.env.iter().map(fill).collect::<Result<_, Invalid>>()?;
             }
-            member.aiming_words_mut().try_for_each(|word| vars.fill(word).map(|filled| *word = filled))?;
             Ok(member)
         });
         groups.push(Group { table, members: members.collect::<Result<_, Invalid>>().within(table)? });

@@ -38,6 +38,7 @@ use std::{
     fs::File,
     io::{self, Read},
     path::{Path, PathBuf},
+    sync::LazyLock,
 };
 use syntax::{EpisodeFile, WarpMode};
 use vars::Vars;
@@ -148,15 +149,24 @@ pub fn included_parts(path: &Path) -> Vec<PathBuf> {
 
 /// Whether a file is surely another program's: it is TOML with keys, and none is an episode's or a slip for `member`.
 pub fn is_other_toml(path: &Path) -> bool {
+    static KEYS: LazyLock<Vec<String>> = LazyLock::new(keys_of::<EpisodeFile>);
+    static TEST_KEYS: LazyLock<Vec<String>> = LazyLock::new(keys_of::<test::TestTable>);
     let text = read(path).ok().and_then(|(bytes, _)| String::from_utf8(bytes).ok());
     // Nearly every episode is then parsed only once.
     let table = text.filter(|text| !text.contains("[[member]]")).and_then(|text| text.parse::<toml::Table>().ok());
-    let is_ours = |key: &String| {
-        advice::TOP_LEVEL_KEYS.contains(&key.as_str())
-            || ["name", "vars", "image", "fault", "branch", "sweep", "kubernetes"].contains(&key.as_str())
-            || suggest::nearest(key, ["member"]).is_some()
+    let is_ours = |(key, value): (&String, &toml::Value)| match value.as_table().filter(|_| key == "test") {
+        // Other programs have such a table too.
+        Some(own) => {
+            own.is_empty() || own.keys().any(|key| suggest::nearest(key, TEST_KEYS.iter().map(|it| &**it)).is_some())
+        }
+        None => KEYS.contains(key) || suggest::nearest(key, ["member"]).is_some(),
     };
-    table.is_some_and(|table| !table.is_empty() && !table.keys().any(is_ours))
+    table.is_some_and(|table| !table.is_empty() && !table.iter().any(is_ours))
+}
+
+fn keys_of<T: schemars::JsonSchema>() -> Vec<String> {
+    let schema = schemars::schema_for!(T);
+    schema.get("properties").and_then(|it| it.as_object()).into_iter().flat_map(|it| it.keys().cloned()).collect()
 }
 
 fn read_text(path: &Path) -> Result<String, FileError> {
@@ -208,7 +218,7 @@ fn resolve(
     let path = std::path::absolute(path).map_err(|error| Problem::new(None, error.to_string(), "check the path"))?;
     let folder = path.parent().unwrap_or(&path);
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    compose::adjust(file, &mut services)?;
+    compose::adjust(file, vars, &mut services)?;
     compose::give_verdicts(verdicts, &mut services).map_err(Problem::at_top)?;
     let cluster = kubernetes::Reading { vars, sources, measured }.members(file, *kubernetes)?;
     services.extend(cluster.iter().flat_map(Vec::clone));

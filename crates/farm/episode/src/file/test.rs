@@ -135,7 +135,7 @@ impl Reading<'_> {
         mut self,
         file: &EpisodeFile,
         services: &[Member],
-        ports: BTreeMap<u16, (String, u16)>,
+        ports: BTreeMap<std::net::SocketAddr, (String, u16)>,
     ) -> Result<Option<Member>, Problem> {
         let Some(table) = file.test.as_ref().filter(|_| file.kubernetes.is_none()) else { return Ok(None) };
         let mut test = self.test(table, Plan { ports, completes_setup: file.compose.is_some(), ..Plan::default() })?;

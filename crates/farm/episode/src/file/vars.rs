@@ -62,6 +62,13 @@ impl Vars {
         self.1.add(size_of::<String>() + bytes).map(|()| self.pieces(text).collect())
     }
 
+    /// Fills the commands that Lockstep runs on a member beside its own.
+    pub fn fill_errands(&self, member: &mut crate::Member) -> Result<(), Invalid> {
+        let fill = |word: &mut String| self.fill(word).map(|filled| *word = filled);
+        member.on_failure.iter_mut().try_for_each(fill)?;
+        member.aiming_words_mut().try_for_each(fill)
+    }
+
     fn pieces<'a>(&'a self, text: &'a str) -> impl Iterator<Item = &'a str> {
         let later = text.split('{').zip(text.split('{').skip(1)).flat_map(|(before, piece)| {
             let known = piece.split_once('}').and_then(|(name, rest)| Some([self.0.get(name)?.as_str(), rest]));

@@ -1,9 +1,8 @@
 //! `docker`, as one that has the episode's images and can run nothing.
 
 use super::{
-    Episode, asks_for_help,
+    Episode, harmless,
     images::{self, Image},
-    misleading,
 };
 use crate::programs;
 use anyhow::{Result, ensure};
@@ -25,12 +24,10 @@ use std::{
 const EARLIER: &str = "/lockstep/outside/built";
 
 pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
-    let makes_an_image = |word: &String| ["bake", "build", "commit", "import", "load"].contains(&&**word);
-    let is_vital = words.iter().take(2).any(makes_an_image) && !asks_for_help(words);
-    match Call::parse(words).map_err(|it| if is_vital { misleading(it) } else { it.into() })? {
+    match Call::parse(words)? {
         Call::Version => println!("Docker stand-in of Lockstep: it has the episode's images, and runs no containers"),
         Call::Build(call) => {
-            check(episode, &call).map_err(misleading)?;
+            check(episode, &call)?;
             if call.quiet {
                 println!("{}", Image::find(episode, &call.tags[0]).await?.id());
             } else {
@@ -55,12 +52,10 @@ pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
             }
         }
         Call::Tag { source, target } => {
-            let (from, to) = (Image::find(episode, &source).await, Image::find(episode, &target).await?);
-            let check = || {
-                ensure!(from?.id() == to.id(), "the episode's {target:?} is another image than its {source:?}");
-                Ok(())
-            };
-            check().map_err(misleading)?;
+            // No pod can have an image of a name that the episode lacks.
+            find_image(&episode.outside.images, &target).map_err(harmless)?;
+            let (from, to) = (Image::find(episode, &source).await?, Image::find(episode, &target).await?);
+            ensure!(from.id() == to.id(), "the episode's {target:?} is another image than its {source:?}");
         }
         Call::Save { output: Some(path), images, .. } => images::save(episode, &images, File::create(path)?).await?,
         Call::Save { output: None, images, .. } => images::save(episode, &images, io::stdout()).await?,

@@ -93,36 +93,84 @@ pub async fn save(episode: &Episode, names: &[String], out: impl Write) -> Resul
     Ok(archive.finish()?)
 }
 
-/// Gives the names in an archive, if each is that of the same image in the episode.
+/// The small files of an archive, by their paths.
+fn small_files(path: &Path) -> Result<HashMap<String, Vec<u8>>> {
+    let (mut file, mut files) = (BufReader::new(File::open(path)?), HashMap::new());
+    let mut plain: Box<dyn Read> = match file.fill_buf()? {
+        [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(file)),
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            Box::new(zstd::Decoder::with_buffer(file)?)
+        }
+        _ => Box::new(file),
+    };
+    let mut read = || -> io::Result<()> {
+        for entry in tar::Archive::new(&mut plain).entries()? {
+            let (mut entry, mut contents) = (entry?, Vec::new());
+            if entry.size() <= SMALL_BYTES {
+                entry.read_to_end(&mut contents)?;
+                // Only JSON is of use.
+                if contents.trim_ascii_start().first().is_some_and(|first| b"{[".contains(first)) {
+                    files.insert(entry.path()?.to_string_lossy().trim_start_matches("./").to_owned(), contents);
+                }
+            }
+        }
+        // The writer of a pipe must not be cut off.
+        io::copy(&mut plain, &mut io::sink()).map(drop)
+    };
+    read().ok().context("it is damaged, or not a tar archive (plain, gzip or zstd)")?;
+    Ok(files)
+}
+
+/// The ids of the images, for any platforms, that an entry of an OCI index leads to.
+fn ids_behind(entry: &Value, files: &HashMap<String, Vec<u8>>) -> HashSet<String> {
+    let (mut left, mut seen, mut ids) = (vec![entry.clone()], HashSet::new(), HashSet::new());
+    let blob = |entry: &Value| files.get(&format!("blobs/{}", entry["digest"].as_str()?.replace(':', "/")));
+    while let Some(entry) = left.pop() {
+        let new = blob(&entry).filter(|_| seen.insert(entry["digest"].to_string()));
+        let manifest: Value = new.and_then(|text| serde_json::from_slice(text).ok()).unwrap_or_default();
+        left.extend(manifest["manifests"].as_array().into_iter().flatten().cloned());
+        ids.extend(blob(&manifest["config"]).map(|config| digest(config)));
+    }
+    ids
+}
+
+/// Each image of an archive, with its name if it has one, and its ids.
+fn listed(files: &HashMap<String, Vec<u8>>) -> Result<Vec<(Option<String>, HashSet<String>)>> {
+    let mut all = Vec::new();
+    if let Some(list) = files.get("manifest.json") {
+        for entry in serde_json::from_slice::<Vec<Entry>>(list)? {
+            let id = HashSet::from_iter(files.get(&entry.config).map(|config| digest(config)));
+            let names = entry.repo_tags.unwrap_or_default();
+            all.extend(names.is_empty().then(|| (None, id.clone())));
+            all.extend(names.into_iter().map(|name| (Some(name), id.clone())));
+        }
+        return Ok(all);
+    }
+    let index: Value =
+        serde_json::from_slice(files.get("index.json").context("it has no manifest.json or index.json")?)?;
+    for entry in index["manifests"].as_array().into_iter().flatten() {
+        let keys = ["io.containerd.image.name", "org.opencontainers.image.ref.name"];
+        // A bare tag is no name.
+        let name = keys.iter().find_map(|key| entry["annotations"][key].as_str()).filter(|it| it.contains([':', '/']));
+        all.push((name.map(str::to_owned), ids_behind(entry, files)));
+    }
+    Ok(all)
+}
+
+/// Gives the names in an archive, if each is that of the same image in the episode. One with no name may be any of those.
 pub async fn check_archive(episode: &Episode, path: &Path) -> Result<Vec<String>> {
-    let mut file = BufReader::new(File::open(path)?);
-    let is_gzip = file.fill_buf()?.starts_with(&[0x1f, 0x8b]);
-    let mut plain: Box<dyn Read> =
-        if is_gzip { Box::new(flate2::bufread::MultiGzDecoder::new(file)) } else { Box::new(file) };
-    let (mut digests, mut listed) = (HashMap::new(), None);
-    for entry in tar::Archive::new(&mut plain).entries()? {
-        let mut entry = entry?;
-        let (name, mut contents) = (entry.path()?.to_string_lossy().trim_start_matches("./").to_owned(), Vec::new());
-        if entry.size() <= SMALL_BYTES {
-            entry.read_to_end(&mut contents)?;
-            if name == "manifest.json" {
-                listed = Some(serde_json::from_slice::<Vec<Entry>>(&contents)?);
-            }
-            digests.insert(name, digest(&contents));
-        }
-    }
-    // The writer of a pipe must not be cut off.
-    io::copy(&mut plain, &mut io::sink())?;
     let mut names = Vec::new();
-    for entry in listed.context("it has no manifest.json, as `docker save` writes")? {
-        for name in entry.repo_tags.unwrap_or_default() {
-            if digests.get(&entry.config).map(String::as_str) != Some(Image::find(episode, &name).await?.id()) {
-                let help = "have the episode take the image from this archive, with --images";
-                return Err(Refusal::new(format!("its {name:?} is another image than the episode's"), help).into());
+    'images: for (name, ids) in listed(&small_files(path)?)? {
+        for candidate in name.as_ref().map_or(&episode.outside.images[..], std::slice::from_ref) {
+            if ids.contains(Image::find(episode, candidate).await?.id()) {
+                names.push(candidate.clone());
+                continue 'images;
             }
-            names.push(name);
         }
+        let which = name.map_or("image with no name".to_owned(), |name| format!("{name:?}"));
+        let help = "have the episode take the image from this archive, with --images";
+        return Err(Refusal::new(format!("its {which} is another image than the episode's"), help).into());
     }
-    ensure!(!names.is_empty(), "it names no image");
+    ensure!(!names.is_empty(), "it has no image");
     Ok(names)
 }

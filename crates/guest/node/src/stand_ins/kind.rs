@@ -1,6 +1,6 @@
 //! `kind`, for the episode's cluster. As kind does, it prints answers on its standard output, and news on its standard error.
 
-use super::{Episode, USED, asks_for_help, images, misleading};
+use super::{Episode, USED, harmless, images};
 use crate::{
     api,
     programs::{self, ask, command},
@@ -10,7 +10,9 @@ use k8s_openapi::api::core::v1::Node;
 use kube::{Api, Client, api::ListParams, core::Request};
 use lockstep_node_plan::KUBECONFIG;
 use lockstep_stand_ins::{
-    Refusal, find_image,
+    Refusal,
+    context::fingerprint_of_all,
+    find_image,
     kind::{self, Call, Command, Delete, Export, Get, Life, Load, VERSION},
 };
 use serde_json::Value;
@@ -30,8 +32,7 @@ struct Kind<'a> {
 }
 
 pub async fn run(episode: &Episode, words: &[String]) -> Result<()> {
-    let is_vital = words.iter().any(|word| word == "create" || word == "load") && !asks_for_help(words);
-    let mut call = Call::parse(words).map_err(|it| if is_vital { misleading(it) } else { it.into() })?;
+    let mut call = Call::parse(words)?;
     call.name = call.name.or(env::var("KIND_CLUSTER_NAME").ok()).filter(|name| !name.is_empty());
     Kind { episode, call }.run().await
 }
@@ -109,10 +110,10 @@ impl Kind<'_> {
 
     async fn create(&self) -> Result<()> {
         let name = &self.episode.cluster.name;
-        self.check_wish().await.map_err(misleading)?;
+        self.check_wish().await?;
         // A second create fails in kind too, and leaves the suite with the cluster that it has asked for.
         change_life(|life| {
-            life.create(name).map_err(|it| if life == Life::Created { it.into() } else { misleading(it) })
+            life.create(name).map_err(|it| if life == Life::Created { harmless(it) } else { it.into() })
         })?;
         self.tell(format!("Creating cluster {name:?} ...\n ✓ Using the cluster of this Lockstep episode"));
         self.export_kubeconfig().await
@@ -124,10 +125,14 @@ impl Kind<'_> {
             Some("-") => Some(io::read_to_string(io::stdin())?),
             Some(path) => Some(fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?),
         };
-        let config: Value = text.map_or(Ok(kind::default_config()), |text| serde_saphyr::from_str(&text))?;
+        let config: Value = match text {
+            Some(text) => serde_saphyr::from_multiple(&text)?.into_iter().next().context("the kind file is empty")?,
+            None => kind::default_config(),
+        };
         let name = self.call.name.as_deref().or(config["name"].as_str()).unwrap_or("kind");
         kind::check_name(&self.episode.cluster.name, name)?;
         kind::check_config(&self.episode.outside, &config)?;
+        kind::check_mounts(&self.episode.outside, &self.episode.mounts, |path| fingerprint_of_all(path.as_ref()))?;
         if let Some(image) = self.call.image.as_deref().filter(|image| !image.is_empty()) {
             let nodes =
                 Api::<Node>::all(api::connect(&self.episode.cluster).await?).list(&ListParams::default()).await?;
@@ -165,8 +170,15 @@ impl Kind<'_> {
         }
         let is_used = self.episode.outside.has_install || Path::new(USED).exists();
         change_life(|life| Ok(life.delete(is_used)))?;
-        let (path, name) = (self.kubeconfig(), format!("kind-{}", self.episode.cluster.name));
-        let Some(mut config) = fs::read_to_string(&path).ok().and_then(|it| serde_saphyr::from_str::<Value>(&it).ok())
+        if life() == Life::Deleted {
+            self.forget_in(KUBECONFIG.as_ref())?;
+        }
+        self.forget_in(&self.kubeconfig())
+    }
+
+    fn forget_in(&self, path: &Path) -> Result<()> {
+        let name = format!("kind-{}", self.episode.cluster.name);
+        let Some(mut config) = fs::read_to_string(path).ok().and_then(|it| serde_saphyr::from_str::<Value>(&it).ok())
         else {
             return Ok(());
         };
@@ -189,7 +201,7 @@ impl Kind<'_> {
         }
         let mut nodes = machines.iter().filter(|name| !name.ends_with("-external-load-balancer"));
         if !self.call.nodes.is_empty() && nodes.any(|name| !self.call.nodes.contains(name)) {
-            return Err(misleading(Refusal::new("no image can be on only some nodes", "leave --nodes out")));
+            return Err(Refusal::new("no image can be on only some nodes", "leave --nodes out").into());
         }
         let mut names = Vec::new();
         match load {
@@ -197,7 +209,7 @@ impl Kind<'_> {
             Load::ImageArchive { archives } => {
                 for path in archives {
                     let checked = images::check_archive(self.episode, path).await;
-                    names.extend(checked.with_context(|| path.display().to_string()).map_err(misleading)?);
+                    names.extend(checked.with_context(|| path.display().to_string())?);
                 }
             }
         }

@@ -10,10 +10,12 @@ pub use docker::onbuild_steps;
 use crate::programs;
 use anyhow::{Context, Result};
 use lockstep_node_plan::{Cluster, KUBECONFIG, Outside, PROGRAM};
+use lockstep_stand_ins::context::fingerprint_of_all;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{
+    collections::BTreeMap,
     env,
     fs::{self, File, Permissions},
     io::Read,
@@ -34,11 +36,15 @@ const USED: &str = "/lockstep/outside/used";
 struct Episode {
     cluster: Cluster,
     outside: Outside,
+    /// The fingerprint of each of its mounts before the test began.
+    mounts: BTreeMap<String, Option<String>>,
 }
 
 /// This program must not read [`KUBECONFIG`] afterwards.
 pub async fn start(cluster: &Cluster, outside: &Outside) -> Result<()> {
-    programs::write(EPISODE, serde_json::to_vec(&Episode { cluster: cluster.clone(), outside: outside.clone() })?)?;
+    let mounts = outside.mounts.iter().map(|(written, it)| (written.clone(), fingerprint_of_all(it.path.as_ref())));
+    let episode = Episode { cluster: cluster.clone(), outside: outside.clone(), mounts: mounts.collect() };
+    programs::write(EPISODE, serde_json::to_vec(&episode)?)?;
     for name in ["kind", "docker"] {
         let real = folders_of_path().map(|folder| folder.join(name)).filter(|path| is_compiled(path));
         let further = outside.kind_paths.iter().filter(|_| name == "kind").map(PathBuf::from);
@@ -81,9 +87,14 @@ pub async fn run(name: &str, words: &[String]) -> Result<i32> {
     let done = if name == "kind" { kind::run(&episode, words).await } else { docker::run(&episode, words).await };
     let Err(error) = done else { return Ok(0) };
     eprintln!("ERROR: Lockstep refuses `{name} {}`: {error:#}", words.join(" "));
-    if let Some(Misleading(cause)) = error.downcast_ref() {
+    let is_harmless = match name {
+        "kind" => lockstep_stand_ins::kind::is_harmless(words),
+        _ => lockstep_stand_ins::docker::is_harmless(words, &episode.outside.machines),
+    };
+    // A suite that ignored any other refusal could test another cluster or image than it means to.
+    if !(is_harmless || asks_for_help(words) || error.is::<Harmless>()) {
         // The summary shows it in quotes, on one line.
-        let message = format!("`{name}` refused a command: {cause:#}").replace("\n help:", "; help:").replace('"', "'");
+        let message = format!("`{name}` refused a command: {error:#}").replace("\n help:", "; help:").replace('"', "'");
         let assertion = json!({ "assert_type": "reachability", "message": message, "hit": true, "must_hit": false, "condition": false });
         fs::write("/run/lockstep/assertions", format!("{}\n", json!({ "antithesis_assert": assertion })))?;
     }
@@ -95,18 +106,18 @@ fn asks_for_help(words: &[String]) -> bool {
     words.iter().any(|word| word == "--help" || word == "-h")
 }
 
-/// A suite that ignored this failure would test another cluster or image than it means to, so it fails the episode.
+/// A refusal that leaves the suite with what it has asked for, though others of the same command would not.
 #[derive(Debug)]
-struct Misleading(anyhow::Error);
+struct Harmless(anyhow::Error);
 
-impl std::fmt::Display for Misleading {
+impl std::fmt::Display for Harmless {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(out, "{:#}", self.0)
     }
 }
 
-impl std::error::Error for Misleading {}
+impl std::error::Error for Harmless {}
 
-fn misleading(error: impl Into<anyhow::Error>) -> anyhow::Error {
-    Misleading(error.into()).into()
+fn harmless(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    Harmless(error.into()).into()
 }
