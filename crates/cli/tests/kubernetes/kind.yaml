@@ -10,6 +10,5 @@ nodes:
     extraMounts: [{ hostPath: crds, containerPath: /mounted, readOnly: true }]
 kubeadmConfigPatches:
   - |
-    apiVersion: kubeadm.k8s.io/v1beta4
     kind: JoinConfiguration
     nodeRegistration: { kubeletExtraArgs: [{ name: max-pods, value: "9" }] }

@@ -205,8 +205,10 @@ fn patches_choose_kubeadms_form_and_add_to_its_flags() {
         let join = node(&of_kind_file(&format!("kubeadmConfigPatches:\n{patches}")).unwrap(), 0).1.join;
         json!([join["apiVersion"], join["nodeRegistration"]["kubeletExtraArgs"]])
     };
-    let listed = json!([{ "name": "node-ip", "value": "10.0.0.1" }, { "name": "v", "value": "four" }]);
-    assert_eq!(form(&later), json!(["kubeadm.k8s.io/v1beta4", listed]));
+    let refusal = of_kind_file(&format!("kubeadmConfigPatches:\n{later}")).unwrap_err().to_string();
+    assert!(refusal.contains("is for kubeadm.k8s.io/v1beta4") && refusal.contains("kind ignores it"), "{refusal}");
+    let formless = later.replace("apiVersion: kubeadm.k8s.io/v1beta4, ", "");
+    assert_eq!(form(&formless), json!(["kubeadm.k8s.io/v1beta3", { "node-ip": "10.0.0.1", "v": "four" }]));
     assert_eq!(form(&(earlier + &later)), json!(["kubeadm.k8s.io/v1beta3", { "node-ip": "10.0.0.1", "v": "three" }]));
 }
 
