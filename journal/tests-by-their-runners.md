@@ -52,7 +52,7 @@ few levels deep and without calling their code. It notes a digest of all values 
 them. A fork that finds the same digest runs the item of that rank, whatever pytest calls it there. Any other goes by the
 name. Failing such a fork was the other option, and would have been a false failure at random.
 
-What is left: objects that differ only in `__slots__`, in C or deep inside look alike, and go by their places. A second
+What is left: objects that differ only in `__slots__`, in C or deep inside look alike, and go by their names. A second
 run's listing may give a name to another object of a set, which matters to `--only-failed`. Sets of plain values keep their
 order, since the hash seed is now a constant.
 

@@ -857,6 +857,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [each-runs-another-parameter-than-its-explicit-id-and-passes](each-runs-another-parameter-than-its-explicit-id-and-passes.md) | `--each` ran another parameter than its explicit id, and passed | kubernetes | false pass | fixed |
 | [crashed-node-keeps-a-deleted-network-policy](crashed-node-keeps-a-deleted-network-policy.md) | A crashed node kept a deleted network policy | kubernetes | wrong answer | fixed |
 | [guaranteed-pod-makes-the-node-kill-its-own-init](guaranteed-pod-makes-the-node-kill-its-own-init.md) | A Guaranteed pod made the node kill its own init | kubernetes | wrong answer | fixed |
 | [kept-boot-is-older-than-a-certificate-in-an-image](kept-boot-is-older-than-a-certificate-in-an-image.md) | A kept boot was older than a certificate in a pod's image | kubernetes | wrong answer | fixed |

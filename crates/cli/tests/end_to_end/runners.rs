@@ -62,6 +62,18 @@ def test_random(case): print('it has 4', list(set('abcdefghij')))";
     assert!(first.starts_with("0\n1\n2\n3\n4 [") && first == second, "{first} {second}");
 }
 
+#[test]
+fn a_parameter_with_an_explicit_id_is_the_one_that_runs_though_others_look_alike() {
+    let module = "import pytest, random
+from decimal import Decimal
+@pytest.mark.parametrize('case', random.sample([Decimal(nth) for nth in range(5)], 5), ids=str)
+def test_it(case): print('it has', case)";
+    let mut scratch = Scratch::project("each = true", &[("test_a.py", module)]);
+    scratch.use_own_pytest();
+    scratch.test(&["--seed", "1", "--", "python", "-m", "pytest", "-s"]).exits(0);
+    assert_eq!(scratch.shell("cat out/*/test.stdout | sed -n 's/.*it has //p' | xargs"), "0 1 2 3 4\n");
+}
+
 /// Ginkgo is not among CI's packages. This has the flags and the report of its second version.
 const GINKGO: &str = r#"package ginkgo
 import ("encoding/json"; "flag"; "os"; "regexp"; "testing")

@@ -71,7 +71,9 @@ def places(items: Iterable[pytest.Item]) -> dict[str, str]:
     found = {}
     for values in functions.values():
         digest = hashlib.sha256(json.dumps(sorted(values.values())).encode()).hexdigest()[:16]
-        found.update({name: f"{digest} {nth}" for nth, name in enumerate(sorted(values, key=values.__getitem__))})
+        # Values that look alike go by their names, which may be explicit.
+        ranked = sorted((value, name) for name, value in values.items())
+        found.update({name: f"{digest} {nth}" for nth, (_, name) in enumerate(ranked)})
     return found
 
 
