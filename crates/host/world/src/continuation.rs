@@ -27,6 +27,8 @@ impl World {
             || self.events.len() >= MAX_EVENTS
         {
             Some("it is spread, or has had a client's fault, or more faults than its record holds")
+        } else if episode.follow.is_some() && !self.lineage.leads_to(episode) {
+            Some("it has been forked otherwise than the run that is to be followed")
         } else if self.late_slots(now_ns).iter().any(is_reached) {
             Some("a fault or a packet has reached a member that starts later")
         } else if self.plan.episode.follow.is_none() && self.events.iter().any(is_late_boot) {

@@ -33,6 +33,14 @@ impl Lineage {
         entropy(self.seed, label)
     }
 
+    /// Whether an episode's forks begin with those that it has taken, so that it has had that episode's randomness.
+    pub fn leads_to(&self, episode: &Episode) -> bool {
+        let is_same = |(own, its): (&ForkPoint, &ForkPoint)| {
+            (own.at_ns, &own.name, own.seed, own.unnamed) == (its.at_ns, &its.name, its.seed, its.unnamed)
+        };
+        self.forks.len() <= episode.as_branch.len() && self.forks.iter().zip(&episode.as_branch).all(is_same)
+    }
+
     /// Takes its later forks from an episode that has had the same ones so far.
     pub fn go_on_as(&mut self, episode: &Episode) {
         self.forks_to_come = Self::new(episode).forks_to_come.into_iter().skip(self.forks.len()).collect();

@@ -1,5 +1,5 @@
 use super::{control::FORK_STOPS_FROM, *};
-use lockstep_episode::{Action, Episode, ForkPoint, Member, Partition};
+use lockstep_episode::{Action, Episode, Follow, ForkPoint, Member, Partition, Source};
 use lockstep_record::{Cause, FaultSource, Outcome, Record};
 
 const KILL: Action = Action::Kill { member: 0, lose_unsynced: None };
@@ -340,6 +340,19 @@ fn a_trunk_with_an_earlier_branchs_name_waits_for_its_own_branches_restarts() {
         world_of(&Episode { branches: vec![branch("new", vec![Fault::new(30, RESTART)])], ..earlier }, None);
     stop(&mut world, 10, StopReason::Tick);
     assert_eq!((world.branch.as_deref(), outcome(&world, 10)), (Some("old"), None));
+}
+
+#[test]
+fn a_run_that_has_become_one_branch_cannot_follow_anothers_recording() {
+    let following = |name: &str| {
+        let branch = Branch { name: name.to_owned(), faults: Vec::new(), trunk: 0 };
+        let follow = Some(Follow { recording: Source::Local("recording".into()), until_ns: None });
+        Episode { follow, ..Episode { fork_at_ns: Some(5), ..episode(&[]) }.only_branch(&branch) }
+    };
+    let mut world = world_of(&following("a"), None);
+    assert_eq!(world.why_no_continuation(&following("b"), 4), None);
+    stop(&mut world, 5, StopReason::Tick);
+    assert_eq!(["a", "b"].map(|name| world.why_no_continuation(&following(name), 5).is_some()), [false, true]);
 }
 
 #[test]

@@ -122,7 +122,9 @@ impl Node {
         if let Some(trunk) = self.state.lock().trunks.iter().find(is_it) {
             return Some((point.at_ns, trunk.paused.clone()));
         }
-        let own = self.spec_of_trunk(spec);
+        let mut own = self.spec_of_trunk(spec);
+        // It serves every branch of its boot, so it must not take this launch's fork as it pauses at that very time.
+        own.episode.as_branch.retain(|fork| fork.at_ns < point.at_ns);
         let Restored { part, label, .. } = self.restore_head(point.key, origin, &own).await?;
         let paused = Arc::new(Paused { part, folder: own.folder, lineage: lineage.clone() });
         // It now follows a recording, so it must not be under the key by which other episodes look for it.
