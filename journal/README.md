@@ -208,6 +208,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 - [What `fixed` rests on, and which edits a shrink may make](evidence-for-a-fix.md). `retry` also tries other times, targets and lengths for the faults, and a failure under any of them vetoes `fixed`. *Partly superseded by [whole-plan](whole-plan.md).*
 - [The whole plan, and one run of the file](whole-plan.md). `fixed` also needs the failed branch's whole plan of faults to pass, and one run of the new file not to fail that way.
 - [A retry that stops when the evidence is enough](sequential-retries.md). `retry` leaves out only the runs that cannot change its answer. Stopping earlier would have passed half a fix.
+- [Keeping what the user wrote](written-faults-stay.md). A search and a retry keep the file's faults, and a retry runs both sides at the new date.
 
 ### Compose
 

@@ -332,6 +332,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [sweep-with-pick-draws-a-fault-that-is-refused](sweep-with-pick-draws-a-fault-that-is-refused.md) | A sweep with `pick` drew a fault that was refused | searches | wrong answer | fixed |
 | [sweep-with-pick-exits-0-though-a-process-or-port-never-acted](sweep-with-pick-exits-0-though-a-process-or-port-never-acted.md) | A sweep with `pick` passed though a process or a port never acted | searches | false pass | fixed |
 | [untested-misses-sweeps-after-the-first-thousand](untested-misses-sweeps-after-the-first-thousand.md) | The API missed an untested sweep after a batch's first 1,000 episodes | searches | false pass | fixed |
+| [retry-says-fixed-though-its-moved-faults-were-cut-off](retry-says-fixed-though-its-moved-faults-were-cut-off.md) | A retry said `fixed` though its moved faults were cut off | searches | false pass | fixed |
 | [collected-branch-has-no-whole-plan](collected-branch-has-no-whole-plan.md) | A collected branch that failed before its fork has no whole plan | searches | wrong answer | fixed |
 | [go-tests-log-line-is-a-failure-that-spoils-retry](go-tests-log-line-is-a-failure-that-spoils-retry.md) | A Go test's log line made `retry` say `still_fails` of a true fix | searches | wrong answer | fixed |
 | [retry-and-why-give-up-on-a-member-that-starts-late](retry-and-why-give-up-on-a-member-that-starts-late.md) | `retry` and `why` gave up on a member that starts late | searches | wrong answer | fixed |
@@ -359,6 +360,11 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [why-counts-an-unchecked-fork-as-a-pass](why-counts-an-unchecked-fork-as-a-pass.md) | `why` counted a fork whose checks were not made as one that did not fail | searches | wrong answer | fixed |
 | [why-examines-the-muted-test-and-not-the-finding](why-examines-the-muted-test-and-not-the-finding.md) | `why` examined a muted test, and not the finding | searches | wrong answer | fixed |
 | [why-refuses-every-timeout](why-refuses-every-timeout.md) | `why` refused every timeout | searches | wrong answer | fixed |
+| [search-replays-a-branch-with-another-branchs-randomness](search-replays-a-branch-with-another-branchs-randomness.md) | A search replayed a branch with another branch's randomness | searches | wrong answer | fixed |
+| [search-shrinks-away-the-fault-that-the-test-is-about](search-shrinks-away-the-fault-that-the-test-is-about.md) | A search shrank away the fault that the test was about | searches | wrong answer | fixed |
+| [retry-drops-later-written-faults-and-fails-a-test-that-awaits-them](retry-drops-later-written-faults-and-fails-a-test-that-awaits-them.md) | A retry dropped later written faults, and failed a test that awaited them | searches | wrong answer | fixed |
+| [retry-fails-a-true-fix-whose-certificate-is-newer-than-the-failure](retry-fails-a-true-fix-whose-certificate-is-newer-than-the-failure.md) | A retry failed a true fix whose certificate was newer than the failure | searches | wrong answer | fixed |
+| [retry-cuts-off-a-true-fix-of-a-failure-that-came-early](retry-cuts-off-a-true-fix-of-a-failure-that-came-early.md) | A retry cut off a true fix of a failure that came early | searches | wrong answer | fixed |
 | [collect-of-an-ended-search-waits-for-a-host](collect-of-an-ended-search-waits-for-a-host.md) | `collect` of an ended search waited for a host | searches | hang | fixed |
 | [search-awaiting-output-blocks-submissions](search-awaiting-output-blocks-submissions.md) | A search that waited for a run's output could block every submission | searches | hang | fixed |
 | [shrinking-many-faults-exhausts-the-controller](shrinking-many-faults-exhausts-the-controller.md) | Shrinking 2,000 faults exhausted the controller | searches | hang | fixed |
@@ -368,6 +374,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [seeded-search-takes-other-steps-each-time](seeded-search-takes-other-steps-each-time.md) | A seeded search took other steps each time | searches | lesser | fixed |
 | [shrink-keeps-a-fault-that-only-moves-a-moment](shrink-keeps-a-fault-that-only-moves-a-moment.md) | `shrink` kept a fault that only moved a moment | searches | lesser | fixed |
 | [sweep-does-not-name-spared](sweep-does-not-name-spared.md) | A sweep or a search did not name `spared` | searches | lesser | fixed |
+| [search-points-to-reasons-that-it-does-not-keep](search-points-to-reasons-that-it-does-not-keep.md) | A search pointed to reasons that it did not keep | searches | lesser | fixed |
 
 ## Causes and JUnit
 

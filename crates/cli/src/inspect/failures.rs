@@ -91,7 +91,8 @@ impl Failures {
 fn in_folder(path: &Path) -> Result<Option<Vec<FailureGroup>>> {
     let status =
         |folder: PathBuf| serde_json::from_slice::<SearchStatus>(&std::fs::read(folder.join("search.json")).ok()?).ok();
-    let search = status(path.to_owned()).or_else(|| status(path.join(".."))).unwrap_or_default();
+    let own = status(path.to_owned());
+    let (is_search, search) = (own.is_some(), own.or_else(|| status(path.join(".."))).unwrap_or_default());
     let (mut groups, mut found, mut runs, mut branches) = (Groups::default(), BTreeSet::new(), 0, 0);
     // Each finding is its own group's example, and not another that had that failure too.
     let mut others = Vec::new();
@@ -125,7 +126,7 @@ fn in_folder(path: &Path) -> Result<Option<Vec<FailureGroup>>> {
         report.failures.retain(|failure| !found.contains(&Fingerprint::of(failure)));
         groups.add(&name, report.id, &report.failures, count);
     }
-    Ok((runs + branches > 0).then(|| groups.list(runs + branches)))
+    Ok((is_search || runs + branches > 0).then(|| groups.list(runs + branches)))
 }
 
 /// New failures come first. A column that nothing is known for is left out.

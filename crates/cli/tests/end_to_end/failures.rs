@@ -217,3 +217,13 @@ fn a_junit_file_that_the_member_booted_with_is_no_cause() {
         }
     }
 }
+
+#[test]
+fn a_clean_search_has_no_failures() {
+    let scratch = Scratch::new();
+    let members =
+        "{ name = 'db', command = ['sleep', '99'] }, { name = 'm', command = ['sleep', '60'], verdict = true }";
+    scratch.write("e.toml", format!("member = [{members}]\nsweep = [{{ actions = ['freeze'], faults = 1 }}]"));
+    scratch.lockstep(&["search", "e.toml", "--branches", "4"]).ok();
+    assert_eq!(scratch.lockstep(&["failures", "out"]).ok().trim(), "no failures");
+}

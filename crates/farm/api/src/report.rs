@@ -175,14 +175,19 @@ impl DrawnFaults {
         *self.0.entry(kind).or_default() |= has_acted;
     }
 
-    /// Why they make for no pass, if they do.
-    pub fn flaw(&self) -> Option<String> {
-        let idle =
-            Vec::from_iter(self.0.iter().filter(|(_, has_acted)| !**has_acted).map(|(kind, _)| format!("`{kind}`")));
+    /// The kinds of which none has acted.
+    pub fn idle(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().filter(|(_, has_acted)| !**has_acted).map(|(kind, _)| kind)
+    }
+
+    /// Why they make for no pass, if they do. `reasons` says where or what the branches' own are, if they have any.
+    pub fn flaw(&self, reasons: Option<&str>) -> Option<String> {
+        let idle = Vec::from_iter(self.idle().map(|kind| format!("`{kind}`")));
         (!idle.is_empty()).then(|| {
-            let help = "see each untried branch's reason. Lower the sweep's `gap` if its faults came too late, check its `members`, \
-                `processes`, `ports` and `paths`, or run more branches";
-            format!("no random {} acted in any branch, so that was not tested; {help}", idle.join(" or "))
+            let help = "Lower the sweep's `gap` if its faults came too late, check its `members`, `processes`, `ports` and \
+                `paths`, or run more branches";
+            let reasons = reasons.map(|reasons| format!("; {reasons}")).unwrap_or_default();
+            format!("no random {} acted in any branch, so that was not tested{reasons}. {help}", idle.join(" or "))
         })
     }
 }

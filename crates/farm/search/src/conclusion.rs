@@ -45,6 +45,6 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> BatchConclusion {
                  or check its `processes`. A Compose project's faults wait for `setup_complete`, unless an episode file \
                  gives it a time as `fork_at`",
         ),
-        _ => status.drawn_faults.flaw().or(status.untested.clone()).map_or(Passed.into(), |flaw| unsure(&flaw)),
+        _ => status.untested.clone().or(status.drawn_faults.flaw(None)).map_or(Passed.into(), |flaw| unsure(&flaw)),
     }
 }

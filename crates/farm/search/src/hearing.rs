@@ -3,11 +3,12 @@
 use crate::{
     Found, Overrun, Purpose, Search, failure,
     ledger::{Entry, Orphan},
+    postponed::Postponed,
     run::{self, Run},
     shrink::{Bounds, Failed, Shrinker, Ticket},
 };
 use itertools::Itertools;
-use lockstep_api::{ClusterId, FailureKind, Finding, Goal, NoVerdictKind, SignCount};
+use lockstep_api::{ClusterId, DrawnFaults, FailureKind, Finding, Goal, NoVerdictKind, SignCount};
 use lockstep_episode::Span;
 use lockstep_record::{Outcome, Record};
 use std::time::Duration;
@@ -60,6 +61,11 @@ impl Search {
         let keep = match (purpose, lack) {
             (Purpose::Shrink { finding, ticket }, _) => self.hear_of_try(elapsed, finding, ticket, run, record),
             (Purpose::Recover { finding }, _) => self.hear_of_lost(elapsed, finding, run, record),
+            (Purpose::Retry(ticket), Some(NoVerdictKind::CutOff)) if watched.is_cut_off && self.is_looking(elapsed) => {
+                let had = self.watch.patience().unwrap_or_default().min(watched.age);
+                self.postponed.push(Postponed { ticket, run, record: record.clone(), had });
+                false
+            }
             (Purpose::Retry(ticket), _) => self.retry.as_mut().is_some_and(|retry| {
                 retry.hear(ticket, run, record, || self.tally.sift(record));
                 retry.runs().any(|run| run == cluster)
@@ -100,17 +106,18 @@ impl Search {
         if keep {
             self.kept.insert(cluster);
         }
+        self.settle_postponed();
         self.kept.contains(&cluster)
     }
 
-    /// A try that fails in a new way is a finding of its own, unless it lacks faults that the episode always has.
+    /// A try that fails in a new way is a finding of its own.
     fn hear_of_try(&mut self, elapsed: Duration, finding: usize, ticket: Ticket, run: Run, record: &Record) -> bool {
         self.status.shrink_runs += 1;
         let new = self.tally.unmuted(record).find(|failure| self.finding_of(failure).is_none());
-        let (shrinker, faults) = (&mut self.found[finding].shrinker, Span::flatten(&run.plan.spans));
+        let shrinker = &mut self.found[finding].shrinker;
         let (bounds, is_best) = (shrinker.bounds().clone(), shrinker.hear(&self.base, ticket, run.clone(), record));
         let Some(failure) = new else { return is_best };
-        if self.has_room() && self.base.faults.iter().all(|own| faults.contains(own)) {
+        if self.has_room() {
             self.add_finding(Failed::new(run, failure, record), bounds, elapsed, 0);
             return true;
         }
@@ -121,7 +128,12 @@ impl Search {
     fn count_branch(&mut self, run: &Run, record: &Record) {
         let met_fault = run.faults_that_acted(&self.base, record).next().is_some();
         let happened = Vec::from_iter(run.plan.spans[..run.faults_that_happened()].iter().flat_map(Span::starts));
-        crate::drawn::note(&mut self.status.drawn_faults, &mut self.tally.reach, happened.iter(), &self.base, record);
+        let mut own = DrawnFaults::default();
+        crate::drawn::note(&mut own, &mut self.tally.reach, happened.iter(), &self.base, record);
+        if let (Some(Outcome::Untried), Some(reason)) = (record.outcome, &record.reason) {
+            self.tally.note_untried(&own, reason);
+        }
+        own.0.into_iter().for_each(|(kind, has_acted)| self.status.drawn_faults.note(kind, has_acted));
         self.status.branches += 1;
         self.status.branches_without_faults += u64::from(!met_fault);
         self.assertion_table.add(&record.assertions);

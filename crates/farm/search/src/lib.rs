@@ -13,6 +13,7 @@ mod hearing;
 mod ledger;
 mod lost;
 mod pace;
+mod postponed;
 mod reach;
 mod retry;
 mod run;
@@ -77,6 +78,9 @@ pub struct Search {
     #[serde(default)]
     overruns: Vec<Overrun>,
     retry: Option<Retry>,
+    /// A restart gives all of a retry's runs out again, so these are not stored.
+    #[serde(skip)]
+    postponed: Vec<postponed::Postponed>,
     /// The failure that it is to shrink, if it was told.
     #[serde(default)]
     wanted: Option<FailureKind>,
@@ -165,6 +169,7 @@ impl Search {
             watch: Watch::default(),
             overruns: Vec::new(),
             retry: None,
+            postponed: Vec::new(),
             wanted: None,
             given_plan: None,
             borrowed,
@@ -308,6 +313,7 @@ impl Search {
         self.orphans.extend(std::mem::take(&mut self.under_way).into_orphans(&overruns));
         self.found.iter_mut().for_each(|found| found.shrinker.restart(&self.base));
         self.retry.iter_mut().for_each(Retry::restart);
+        self.postponed.clear();
         self.watch.restart();
     }
 
@@ -350,7 +356,7 @@ impl Search {
             outcomes: Outcomes { running: self.unheard(elapsed), ..self.tally.outcomes },
             no_verdict: self.tally.kinds().cloned().collect(),
             muted: self.tally.muted.clone(),
-            untested: self.tally.reach.flaw(&self.status.drawn_faults),
+            untested: self.tally.untested(&self.status.drawn_faults),
             muted_passes: self.tally.muted_passes,
             assertions: self.assertion_table.counts(),
             coverage: Coverage { modules: self.explorer.edges.modules(), ..self.tally.coverage.clone() },

@@ -56,11 +56,11 @@ impl Reach {
     }
 
     /// Why the same branches make for no pass, if they do.
-    pub fn flaw(&self, drawn: &DrawnFaults) -> Option<String> {
+    pub fn flaw(&self, drawn: &DrawnFaults, reasons: Option<&str>) -> Option<String> {
         let is_beyond = |misses: &BTreeMap<_, _>| drawn.0.keys().all(|kind| misses.get(kind) == Some(&MISSES));
         let beyond =
             self.missed.iter().filter(|(_, misses)| is_beyond(misses)).map(|(name, _)| format!("`{name}`")).join(", ");
-        if let flaw @ Some(_) = drawn.flaw() {
+        if let flaw @ Some(_) = drawn.flaw(reasons) {
             flaw
         } else if !beyond.is_empty() {
             Some(format!("no random fault ever acted on {beyond}; {HELP}"))
@@ -112,7 +112,10 @@ impl Sweeps {
     fn flaws_of(&self, episode: u32) -> impl Iterator<Item = String> {
         self.kinds[&episode].iter().filter_map(move |(sweep, drawn)| {
             let reach = self.reach.get(&episode).and_then(|reaches| reaches.get(sweep));
-            Some(format!("{sweep} is no pass: {}", reach.unwrap_or(&Reach::default()).flaw(drawn)?))
+            Some(format!(
+                "{sweep} is no pass: {}",
+                reach.unwrap_or(&Reach::default()).flaw(drawn, Some("see each untried branch's reason"))?
+            ))
         })
     }
 

@@ -1,7 +1,9 @@
 //! Accounts for every branch: how it ended, and what it covered.
 
 use crate::{Reach, failure, run::Run};
-use lockstep_api::{ClusterId, Coverage, FailureKind, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
+use lockstep_api::{
+    ClusterId, Coverage, DrawnFaults, FailureKind, NoVerdict, NoVerdictKind, Outcomes, SignCount, word,
+};
 use lockstep_episode::{Episode, Fault, Span, Sweep};
 use lockstep_record::{Record, signs::shape};
 use serde::{Deserialize, Serialize};
@@ -19,11 +21,30 @@ pub struct Tally {
     pub muted_passes: u64,
     #[serde(default)]
     pub reach: Reach,
+    /// For each kind of random fault that has missed, how many kinds did so in an untried branch, and its reason.
+    #[serde(default)]
+    untried: BTreeMap<String, (usize, String)>,
     /// A kind whose branches all got a verdict later keeps its place, with a count of 0.
     kinds: Vec<NoVerdict>,
 }
 
 impl Tally {
+    /// A search keeps no untried branch. So it keeps the reason of one for each kind, in which the fewest others missed.
+    pub fn note_untried(&mut self, own: &DrawnFaults, reason: &str) {
+        let count = own.idle().count();
+        for kind in own.idle() {
+            if self.untried.get(kind).is_none_or(|(fewest, _)| count < *fewest) {
+                self.untried.insert(kind.clone(), (count, reason.to_owned()));
+            }
+        }
+    }
+
+    /// Why the branches make for no pass, if they do.
+    pub fn untested(&self, drawn: &DrawnFaults) -> Option<String> {
+        let reason = drawn.idle().find_map(|kind| self.untried.get(kind));
+        self.reach.flaw(drawn, reason.map(|(_, reason)| format!("in one of them, {reason}")).as_deref())
+    }
+
     /// Those of the members that run instrumented programs.
     pub fn note_trees(&mut self, base: &Episode, record: &Record) {
         let instrumented = record.members.iter().filter(|member| !member.coverage.is_empty());

@@ -53,7 +53,12 @@ impl Rules {
     }
 
     pub fn bounds(&self) -> Bounds {
-        Bounds { from_ns: self.start_ns(), until_ns: Some(self.until_ns), members: Some(self.sweep.members.clone()) }
+        Bounds {
+            from_ns: self.start_ns(),
+            until_ns: Some(self.until_ns),
+            members: Some(self.sweep.members.clone()),
+            keeps_written: true,
+        }
     }
 
     /// Whether another fault may follow this many, at this time or later.

@@ -204,7 +204,9 @@ impl Retry {
         let side = |episode: &Episode, mut mute: Vec<String>| {
             mute.retain(is_other);
             let (faults, branches, sweeps) = Default::default();
-            let (name, date_ns, follow, fork_at_ns) = (new.name.clone(), old.date_ns, None, None);
+            // The new programs' certificates may be younger than the failure. The old ones get that date too, or a bug that
+            // depends on the date would seem fixed.
+            let (name, date_ns, follow, fork_at_ns) = (new.name.clone(), new.date_ns.or(old.date_ns), None, None);
             let episode = Episode {
                 name,
                 date_ns,
@@ -278,7 +280,9 @@ impl Retry {
 
     /// The next base run of the new episode. Like shifts, its branches can only withhold `fixed`.
     pub fn next_of_file(&mut self) -> Option<(u16, Job)> {
-        if self.has_recurred() { None } else { self.file.as_mut()?.next() }
+        // They are not made again if they are cut off, so they wait until a trial has shown how long a run takes.
+        let is_early = self.trials_shifted == 0 && !self.trials.is_empty();
+        if self.has_recurred() || is_early { None } else { self.file.as_mut()?.next() }
     }
 
     /// Whether the new programs have failed that way.
@@ -330,6 +334,15 @@ impl Retry {
             None => self.hear_of_aimed(number, trial, run, record, unmuted),
         }
         self.end_needless_shifts();
+    }
+
+    /// Has a run that will not be heard of given out again.
+    pub fn give_again(&mut self, ticket: Ticket) {
+        let Some(trial) = self.trials.get_mut(&ticket.trial) else { return };
+        match ticket.shift.and_then(|shift| trial.shifts.take(shift)) {
+            Some(shift) => trial.shifts.add([shift]),
+            None => self.ready.push_back(ticket.trial),
+        }
     }
 
     fn end_needless_shifts(&mut self) {
@@ -503,6 +516,15 @@ impl Retry {
 
     /// Only the failure in question counts in such a run.
     fn hear_of_shift(&mut self, number: u32, mut trial: Trial, mut shift: Shift, run: Run, record: &Record) {
+        // It may have been on its way to that failure.
+        let lack = lack_of_verdict(&self.sides[1].episode, record);
+        if matches!(lack, Some(NoVerdictKind::Lost | NoVerdictKind::CutOff))
+            && shift.failed.is_none()
+            && failure::all(record).is_empty()
+            && !(shift.follow.is_some() && could_not_follow(record))
+        {
+            return self.sides[1].note_no_verdict(record.reason.clone());
+        }
         if let Some(aimed) = &shift.surveys {
             trial.add_shifts(self.times.at_bursts(&self.sides[1].episode, aimed, record, trial.share));
             return self.shift_or_end(number, trial);

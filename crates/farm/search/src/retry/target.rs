@@ -13,6 +13,7 @@ use crate::{
     run::{Plan, lines},
     zones::Zones,
 };
+use lockstep_api::WholePlan;
 use lockstep_episode::{Episode, Fault, ForkPoint, Span};
 use lockstep_record::{Record, signs::Sign};
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,9 @@ impl Way {
 #[derive(Serialize, Deserialize)]
 pub struct Target {
     steps: Vec<Step>,
+    /// The written faults that were due after the failure. A test may await them.
+    #[serde(default)]
+    later: Vec<Span>,
     /// The forks that came with no fault. They keep their times.
     forks: Vec<ForkPoint>,
     tables: Vec<String>,
@@ -123,6 +127,9 @@ impl Target {
         });
         let (_, mut spans) = edits::keep(&spans, old.latency_ns, |nth| spans[nth].start.at_ns <= record.clock_ns);
         whole.into_iter().for_each(|whole| whole.lend_undoings(&mut spans, record.clock_ns, old.latency_ns));
+        let own = || Whole::new(&WholePlan::of(old), old, old.limit_ns.min(new.limit_ns));
+        let after = |whole: &Whole| whole.written_after(&spans, record.clock_ns, old.latency_ns);
+        let later = whole.map_or_else(|| after(&own()), after);
         let (start_ns, limit_ns) = (new.fork_at_ns.unwrap_or(0), old.limit_ns.min(new.limit_ns));
         let reach_ns = new.sweeps.iter().map(|sweep| start_ns + sweep.reach_ns());
         let last_ns = spans.iter().map(|span| span.end_ns() + MAX_DELAY_NS).chain(reach_ns).max().unwrap_or(0);
@@ -143,7 +150,7 @@ impl Target {
         };
         let steps = spans.into_iter().map(step).collect();
         let tables = old.members.iter().map(|member| member.table.clone()).collect();
-        Self { steps, forks, tables, zones, window_ns, limit_ns }
+        Self { steps, later, forks, tables, zones, window_ns, limit_ns }
     }
 
     pub fn start(&self, seed: Option<u64>, in_every_way: bool) -> Aimed {
@@ -170,7 +177,18 @@ impl Target {
         });
         let mut forks = Vec::from_iter(self.forks.iter().cloned().chain(moved));
         forks.sort_by_key(|fork| fork.at_ns);
-        Plan { seed: aimed.seed, date_ns: None, spans: aimed.spans.clone(), forks }
+        let later = self.later(aimed).filter(|_| self.is_whole(aimed));
+        Plan { seed: aimed.seed, date_ns: None, spans: aimed.spans.iter().cloned().chain(later).collect(), forks }
+    }
+
+    /// They keep their times, unless an aimed fault has come later than it did. They then keep their distance from it.
+    fn later(&self, aimed: &Aimed) -> impl Iterator<Item = Span> {
+        let delay_ns = self.edges(aimed).map(|(old_ns, new_ns)| new_ns.saturating_sub(old_ns)).max().unwrap_or(0);
+        let moved = move |fault: &Fault| {
+            let at_ns = (fault.at_ns + delay_ns).min(self.limit_ns - 1);
+            aimed.with_cast(Fault { at_ns, optional: true, ..fault.clone() })
+        };
+        self.later.iter().map(move |span| Span::new(moved(&span.start), span.end.as_ref().map(moved)))
     }
 
     /// The lines that the next fault will look for, and about when.

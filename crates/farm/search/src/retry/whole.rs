@@ -35,6 +35,23 @@ impl Whole {
         Some(super::lacks::describe(&missed, episode, super::lacks::NOT_MET))
     }
 
+    /// The written faults that were due after the failure, beside those that the failed run `had`.
+    ///
+    /// If a shrink has moved those, only the faults that come once they are over are sure to go with them.
+    pub fn written_after(&self, had: &[Span], failed_ns: u64, latency_ns: u64) -> Vec<Span> {
+        let all = &self.0.spans;
+        let moved = had.iter().filter(|span| all.iter().all(|it| it.start != span.start));
+        let from_ns = moved.clone().map(Span::end_ns).fold(failed_ns, u64::max);
+        let mut moved = Vec::from_iter(moved.map(|span| &span.start).filter(|start| !start.drawn));
+        let mut is_later = |Span { start, .. }: &Span| {
+            let is_it = |it: &mut &Fault| it.id == start.id && it.is_like(start);
+            let has_moved = had.iter().all(|it| it.start != *start) && moved.extract_if(.., is_it).next().is_some();
+            start.at_ns > from_ns && start.is_awaited() && !start.drawn && !has_moved
+        };
+        let stays = Vec::from_iter(all.iter().map(&mut is_later));
+        edits::keep(all, latency_ns, |nth| stays[nth]).1
+    }
+
     /// Has each fault that was in force at the failure last no longer than it does in the whole plan.
     ///
     /// A base run that fails before its fork never hears of the branch that would have undone its faults.

@@ -9,6 +9,9 @@ pub struct Bounds {
     pub from_ns: u64,
     pub until_ns: Option<u64>,
     pub members: Option<Vec<u16>>,
+    /// A test may await the faults of its file, so only a user's own shrink drops or changes those.
+    #[serde(default)]
+    pub keeps_written: bool,
 }
 
 impl Bounds {
@@ -17,6 +20,10 @@ impl Bounds {
         let fork_ns = plan.forks.iter().find(|fork| !fork.is_to_own_seed()).map(|fork| fork.at_ns);
         let fork_ns = fork_ns.filter(|fork_ns| plan.spans.iter().all(|span| span.start.at_ns != *fork_ns));
         Self { from_ns: fork_ns.unwrap_or(0), ..Self::default() }
+    }
+
+    pub fn fixes(&self, span: &Span) -> bool {
+        self.keeps_written && !span.start.drawn && !span.start.is_finish()
     }
 
     pub fn has_member(&self, member: u16) -> bool {
@@ -30,8 +37,13 @@ impl Bounds {
             let hits_allowed = span.start.members().into_iter().all(|member| self.has_member(member));
             span.start.at_ns >= self.from_ns && span.end_ns() <= until_ns && hits_allowed
         };
+        let ends_as_before = |span: &Span| before.iter().any(|old| old.start == span.start && old.end == span.end);
         let is_as_before =
             |span: &Span| before.iter().any(|old| old.start == span.start && old.end_ns() >= span.end_ns());
-        edited.iter().all(|span| is_within(span) || is_as_before(span))
+        let [fixed, still] = [before, edited].map(|spans| spans.iter().filter(|it| self.fixes(it)).map(|it| &it.start));
+        fixed.eq(still)
+            && edited
+                .iter()
+                .all(|span| if self.fixes(span) { ends_as_before(span) } else { is_within(span) || is_as_before(span) })
     }
 }

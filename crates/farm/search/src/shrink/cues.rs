@@ -135,7 +135,7 @@ mod tests {
 
     #[test]
     fn no_fault_follows_its_cue_before_the_fork_or_to_a_member_that_is_spared() {
-        let bounds = Bounds { from_ns: 60, until_ns: None, members: Some(vec![0]) };
+        let bounds = Bounds { from_ns: 60, members: Some(vec![0]), ..Bounds::default() };
         for (printer, at_ns, moves) in [(0, 40, false), (1, 70, false), (0, 300, true)] {
             let mut spans = [freeze(0, 3 * MAX_DELAY_NS)];
             let mut cues = [Cue::of(&spans[0], &record(0, 3 * MAX_DELAY_NS - 5))];

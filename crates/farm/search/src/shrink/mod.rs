@@ -247,8 +247,11 @@ impl Shrinker {
     /// Faults that came after the end go first. Then later ones go before earlier ones, since less changes.
     fn drops(&self, base: &Episode, count: usize, times: usize) -> VecDeque<Edit> {
         let (all, happened) = (&self.best.run.plan.spans, self.best.run.faults_that_happened());
-        let trimmed = (happened < all.len()).then_some(happened);
-        let firsts = trimmed.into_iter().chain((0..happened).step_by(count).rev());
+        let has_loose = |spans: &[Span]| spans.iter().any(|span| !self.bounds.fixes(span));
+        let trimmed = has_loose(&all[happened..]).then_some(happened);
+        let firsts =
+            (0..happened).step_by(count).rev().filter(|first| has_loose(&all[*first..happened.min(first + count)]));
+        let firsts = trimmed.into_iter().chain(firsts);
         let drops = |time| firsts.clone().map(move |first| Edit::Drop { first, count, follows_cues: time == 0 });
         let unfrozen = (0..happened).filter(|_| count == 1).filter_map(|nth| self.without_freeze(base, nth));
         (0..times).flat_map(drops).chain(unfrozen).collect()
@@ -273,8 +276,10 @@ impl Shrinker {
         match edit {
             Edit::Whole(whole) => whole,
             Edit::Drop { first, count, follows_cues } => {
-                let stays = |nth| nth < first || (first + count..self.best.run.faults_that_happened()).contains(&nth);
-                let (kept, spans) = edits::keep(&self.best.run.plan.spans, base.latency_ns, stays);
+                let (best, happened) = (&self.best.run.plan.spans, self.best.run.faults_that_happened());
+                let stays =
+                    |nth| nth < first || (first + count..happened).contains(&nth) || self.bounds.fixes(&best[nth]);
+                let (kept, spans) = edits::keep(best, base.latency_ns, stays);
                 let cues = kept.into_iter().filter(|_| follows_cues).map(|nth| self.best.cues[nth]).collect();
                 Try { spans, cues, losses: 0 }
             }
@@ -304,7 +309,7 @@ impl Shrinker {
 
     /// The next length to try for a fault, unless it is short enough.
     fn length_to_try(&self, span: usize, too_short_ns: u64) -> Option<u64> {
-        let span = self.best.run.plan.spans.get(span)?;
+        let span = self.best.run.plan.spans.get(span).filter(|span| !self.bounds.fixes(span))?;
         let length_ns = span.end_ns().min(self.best.run.end_ns).saturating_sub(span.start.at_ns);
         if length_ns <= too_short_ns + (length_ns / PRECISION).max(2 * SHORTEST_NS) {
             return None;

@@ -257,7 +257,8 @@ fn a_process_that_never_gets_a_signal_is_no_pass() {
         untried_if(has_missed, record)
     });
     assert_eq!((status.outcomes.passed, status.outcomes.untried), (100 - missed, missed));
-    assert!(status.drawn_faults.flaw().is_some_and(|flaw| flaw.starts_with("no random `signal nod` acted")));
+    assert!(status.drawn_faults.flaw(None).is_some_and(|flaw| flaw.starts_with("no random `signal nod` acted")));
+    assert!(status.untested.is_some_and(|why| why.contains("in one of them, it missed a drawn fault")));
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod retries;
 mod sequential;
 mod spells;
 mod twins;
+mod written;
 
 use ladder::{Ladder, Log, MILLISECOND, SECOND, episode};
 use lockstep_api::{ClusterId, Goal, RetrySettings, SearchSettings, SearchStatus, WholePlan};
