@@ -163,7 +163,7 @@ fn a_known_failure_later_in_the_whole_plan_is_named_as_what_withholds_a_fix() {
         seed = 1
         mute = ['cold']
         vars = { db = 'exit 1', cache = 'exit 2' }
-        fault = [{ at = '5s', restart = 'db' }, { at = '20s', restart = 'cache' }]
+        fault = [{ at = '5s', restart = 'db' }, { at = '20s', restart = 'cache', drawn = true }]
         member = [{ name = 'db', command = ['sh', '-c', 'mkdir /b || {db}; sync; sleep 1d'] },
             { name = 'cache', command = ['sh', '-c', 'mkdir /b || { echo cold >&2; {cache}; }; sync; sleep 1d'] },
             { name = 'driver', verdict = true, command = ['sleep', '60'] }]"#;
