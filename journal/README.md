@@ -221,6 +221,7 @@ A note that is marked *partly superseded* still explains its part, but a later n
 
 ### Kubernetes and test suites
 
+- [The test's project and toolchain](tests-project.md). The test gets the files that git lists, and each name and link leads where it does in the shell.
 - [The boundary of the user's machine](users-machine.md). Only the user's episode file can name their files or run a command, and Lockstep's own folders are never sent.
 - [A Kubernetes cluster as one table](kubernetes-table.md). A Kubernetes cluster is one table in the episode file, which expands to ordinary members.
 - [A node returns to what the cluster asks of it](nodes.md). A node outlasts faults of its disk, and a fault for a pod asks the pod's node.

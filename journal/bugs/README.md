@@ -869,6 +869,13 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [guaranteed-pod-makes-the-node-kill-its-own-init](guaranteed-pod-makes-the-node-kill-its-own-init.md) | A Guaranteed pod made the node kill its own init | kubernetes | wrong answer | fixed |
 | [kept-boot-is-older-than-a-certificate-in-an-image](kept-boot-is-older-than-a-certificate-in-an-image.md) | A kept boot was older than a certificate in a pod's image | kubernetes | wrong answer | fixed |
 | [killed-build-takes-an-images-name](killed-build-takes-an-images-name.md) | A kill during a build took the name off the user's image | kubernetes | loss | fixed |
+| [episodes-test-gets-the-files-of-another-episodes-build](episodes-test-gets-the-files-of-another-episodes-build.md) | A test got the files of another episode's build | kubernetes | false pass | fixed |
+| [episode-gets-the-image-that-another-episode-built](episode-gets-the-image-that-another-episode-built.md) | An episode got the image that another had built | kubernetes | false pass | fixed |
+| [editable-package-lacks-what-its-install-generated](editable-package-lacks-what-its-install-generated.md) | An editable package lacked what its install generated | kubernetes | false pass | fixed |
+| [uv-run-no-sync-is-synced-and-tests-other-versions](uv-run-no-sync-is-synced-and-tests-other-versions.md) | `uv run --no-sync` was synced, and tested other versions | kubernetes | false pass | fixed |
+| [tests-beside-the-images-vanish-and-the-run-passes](tests-beside-the-images-vanish-and-the-run-passes.md) | Tests beside the images vanished, and the run passed | kubernetes | false pass | fixed |
+| [test-runs-another-program-than-the-shell](test-runs-another-program-than-the-shell.md) | A test ran another program than the shell | kubernetes | false pass | fixed |
+| [tests-behind-a-link-are-skipped-and-the-run-passes](tests-behind-a-link-are-skipped-and-the-run-passes.md) | Tests behind a link were skipped, and the run passed | kubernetes | false pass | fixed |
 | [each-drops-a-cargo-target-that-shares-its-source](each-drops-a-cargo-target-that-shares-its-source.md) | `--each` dropped a Cargo target that shares its source | kubernetes | false pass | fixed |
 | [each-ignores-plain-go-tests-beside-a-ginkgo-suite](each-ignores-plain-go-tests-beside-a-ginkgo-suite.md) | `--each` ignored plain Go tests beside a Ginkgo suite | kubernetes | false pass | fixed |
 | [forks-of-pytest-miss-a-parameter-from-a-set-of-objects](forks-of-pytest-miss-a-parameter-from-a-set-of-objects.md) | Forks of pytest missed a parameter from a set of objects | kubernetes | false pass | fixed |
@@ -900,6 +907,14 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [rebuilt-program-passes-with-the-first-image](rebuilt-program-passes-with-the-first-image.md) | A suite that rebuilt its program passed with the first image | kubernetes | false pass | fixed |
 | [set-up-was-complete-before-the-install](set-up-was-complete-before-the-install.md) | Another member's `setup_complete` began the faults during the install | kubernetes | false pass | fixed |
 | [the-tests-copy-lost-tests-and-kept-a-secret](the-tests-copy-lost-tests-and-kept-a-secret.md) | The test's copy lost tests, and kept a secret | kubernetes | false pass | fixed |
+| [second-run-is-refused-for-the-first-runs-results](second-run-is-refused-for-the-first-runs-results.md) | A second run failed for the first run's results | kubernetes | wrong answer | fixed |
+| [repeat-of-a-suites-named-batch-is-refused](repeat-of-a-suites-named-batch-is-refused.md) | The repeat of a suite's named batch was refused | kubernetes | wrong answer | fixed |
+| [kubectl-cannot-run-in-a-test-image-without-glibc](kubectl-cannot-run-in-a-test-image-without-glibc.md) | `kubectl` could not run in a test image without glibc | kubernetes | wrong answer | fixed |
+| [suite-that-ends-its-process-group-fails](suite-that-ends-its-process-group-fails.md) | A suite that ended its process group failed | kubernetes | wrong answer | fixed |
+| [test-with-a-non-root-image-cannot-start](test-with-a-non-root-image-cannot-start.md) | A test whose image is not root could not start | kubernetes | wrong answer | fixed |
+| [version-managers-shims-hide-go-and-named-tools](version-managers-shims-hide-go-and-named-tools.md) | A version manager's shims hid Go and named tools | kubernetes | wrong answer | fixed |
+| [nested-go-module-gets-none-of-its-dependencies](nested-go-module-gets-none-of-its-dependencies.md) | A nested Go module got none of its dependencies | kubernetes | wrong answer | fixed |
+| [cargo-tests-lack-what-their-build-made](cargo-tests-lack-what-their-build-made.md) | Cargo's tests lacked what their build had made | kubernetes | wrong answer | fixed |
 | [a-stage-past-the-limit](a-stage-past-the-limit.md) | A run started from a stage that lay past its limit | kubernetes | wrong answer | fixed |
 | [a-suite-lacked-its-environment-or-began-early](a-suite-lacked-its-environment-or-began-early.md) | A suite lacked its environment, or began too early | kubernetes | wrong answer | fixed |
 | [apply-does-not-wait-for-on-delete-workloads](apply-does-not-wait-for-on-delete-workloads.md) | `apply` did not wait for `OnDelete` workloads | kubernetes | wrong answer | fixed |

@@ -16,6 +16,12 @@ pub fn below(root: &Path, own: &[PathBuf]) -> HashSet<PathBuf> {
     search(root, own).0
 }
 
+/// The same, with a path in each of `own` whether or not that exists yet. So the first run knows, as the second does,
+/// which folders' times are Lockstep's doing.
+pub fn now_and_to_come(root: &Path, own: &[PathBuf]) -> HashSet<PathBuf> {
+    below(root, own).into_iter().chain(own.iter().map(|path| path.join(spares::FOLDER))).collect()
+}
+
 /// It also gives those among them that are never sent, even if the episode names their folder.
 fn search(root: &Path, own: &[PathBuf]) -> (HashSet<PathBuf>, HashSet<PathBuf>) {
     let (mut written, mut kept, mut folders) = (HashSet::new(), HashSet::new(), Vec::new());

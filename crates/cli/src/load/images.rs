@@ -6,7 +6,7 @@ use crate::{
     folder::written,
 };
 use lockstep_episode::Episode;
-use lockstep_kubernetes::{Supplier, built_images};
+use lockstep_kubernetes::{Supplier, builds_of};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Default, PartialEq, clap::Args)]
@@ -25,18 +25,26 @@ pub enum Commands {
 }
 
 impl Images {
-    pub async fn resolve(&self, episodes: &mut [Episode], commands: Commands) -> Result<()> {
+    /// `own` has the paths that this command writes to.
+    pub async fn resolve(&self, episodes: &mut [Episode], commands: Commands, own: &[PathBuf]) -> Result<()> {
         let mut images = lockstep_oci::Images::new(self.folder.clone(), caches::folder("named-images"));
-        let own = || self.folder.iter().filter_map(|folder| folder.canonicalize().ok());
-        let left_out = |root: &Path| written::below(root, &[]).into_iter().chain(own()).collect();
+        let left_out = |root: &Path| written::now_and_to_come(root, own);
         let mut supplier = Supplier::new(caches::folder("kubernetes"), &left_out, &|news| eprintln!("{news}"));
         let suites = lockstep_suite::Supplier::new(&caches::folder("suites"), &left_out, &|news| eprintln!("{news}"));
         let _ = lockstep_api::tls::provider().install_default();
-        for episode in episodes {
+        let builds = Vec::from_iter(episodes.iter().map(builds_of));
+        for (nth, episode) in episodes.iter_mut().enumerate() {
+            let (its, later) = (&builds[nth], &builds[nth + 1..]);
             let resolve = async {
-                images.expect_builds(&built_images(episode))?;
-                if commands == Commands::Run {
+                images.expect_builds(&Vec::from_iter(its.iter().flat_map(|build| build.images.clone())))?;
+                if commands == Commands::Run && !its.is_empty() {
+                    if supplier.must_build(episode) {
+                        suites.forget_files();
+                    }
                     supplier.build_images(episode, &mut images)?;
+                    if later.iter().any(|other| !other.is_empty() && other != its) {
+                        suites.freeze_files(episode)?;
+                    }
                 }
                 supplier.give_node_images(episode)?;
                 images.resolve(episode, |news| eprintln!("{news}")).await?;

@@ -67,6 +67,9 @@ pub struct Overrides {
     /// That branch is still forked at an explicit `fork_at`, so that it can start from a cached base run.
     #[arg(skip)]
     keeps_fork: bool,
+    /// The real paths that the command writes to, which are no part of a project.
+    #[arg(skip)]
+    written: Vec<PathBuf>,
     #[arg(skip)]
     test: Option<GivenTest>,
     #[command(flatten)]
@@ -111,6 +114,10 @@ impl Overrides {
         Self { keeps_fork, ..self.clone() }
     }
 
+    pub fn writing_to<'a>(self, paths: impl IntoIterator<Item = &'a Path>) -> Self {
+        Self { written: crate::folder::written::real_paths(paths), ..self }
+    }
+
     /// The command runs in the current folder.
     pub fn give_test(&mut self, command: Vec<String>, each: bool) -> Result<()> {
         self.test = Some(GivenTest { command, folder: std::env::current_dir()?, each });
@@ -119,7 +126,7 @@ impl Overrides {
 
     pub async fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
         let mut episode = self.loader(programs)(&path.to_owned().into())?;
-        self.images.resolve(std::slice::from_mut(&mut episode), Commands::Run).await.map(|()| episode)
+        self.images.resolve(std::slice::from_mut(&mut episode), Commands::Run, &[]).await.map(|()| episode)
     }
 
     /// For many files, which may all name one large folder.
@@ -198,7 +205,7 @@ impl Tracing {
 /// Loads a batch's files, and finds the images that they name.
 pub async fn load_all(files: &[Input], overrides: &Overrides, programs: Programs) -> Result<Vec<Episode>> {
     let mut episodes = read_all(files, overrides, programs)?;
-    overrides.images.resolve(&mut episodes, Commands::Run).await.map(|()| episodes)
+    overrides.images.resolve(&mut episodes, Commands::Run, &overrides.written).await.map(|()| episodes)
 }
 
 /// Each episode must be able to end, and have a folder of results to itself.

@@ -231,7 +231,8 @@ impl Results {
 impl Options {
     async fn run(&self, files: &[Input], printer: Printer, cases: &mut Cases) -> Result<Exit> {
         let fresh = self.fresh || self.repeat.is_some();
-        let overrides = self.overrides.keeping_fork(!fresh);
+        let own = [Some(&*self.results.out), self.results.junit.path.as_deref()];
+        let overrides = self.overrides.keeping_fork(!fresh).writing_to(own.into_iter().flatten());
         let destination = &Destination::at(self.results.out.clone());
         let (repeat, numbered) = (self.repeat.unwrap_or(1), self.repeat.is_some());
         let episodes = files.iter().zip(load::load_all(files, &overrides, self.place.programs()).await?);
@@ -247,7 +248,6 @@ impl Options {
         }
         let interrupt = &mut Interrupt::catch()?;
         let (client, temporary) = &self.place.connect(episodes, interrupt).await?;
-        let own = [Some(&*destination.out), self.results.junit.path.as_deref()];
         let uploader = &written::left_out_by(client, own.into_iter().flatten());
         let listing = suite::Listing { client, uploader, temporary: temporary.as_ref(), destination, fresh };
         if let Some(exit) = listing.run(episodes, printer, cases, interrupt).await? {

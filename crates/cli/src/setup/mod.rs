@@ -87,7 +87,7 @@ impl Command {
                 for file in inputs.find(printer)? {
                     let mut episode = load(&file)?;
                     if overrides.images.folder.is_some() {
-                        overrides.images.resolve(std::slice::from_mut(&mut episode), Commands::Skip).await?;
+                        overrides.images.resolve(std::slice::from_mut(&mut episode), Commands::Skip, &[]).await?;
                     }
                     for source in episode.sources_mut().filter(|_| printer.json) {
                         // With its bytes replaced it would name another file.

@@ -109,6 +109,7 @@ mod power_loss;
 mod preemption;
 mod private_views;
 mod programs;
+mod projects;
 mod remote_commands;
 mod repeats_of_failures;
 mod replay;

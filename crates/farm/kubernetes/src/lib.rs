@@ -20,7 +20,7 @@ mod supply;
 mod tests;
 
 pub use node_image::{DEFAULT_VERSION, build as build_node_image};
-pub use supply::{Supplier, built_images};
+pub use supply::{Supplier, builds_of};
 
 use kind::{Layout, Role};
 use lockstep_episode::{Invalid, Kubernetes, Member, Step, limits::MAX_MEMBERS, member_address};

@@ -28,6 +28,14 @@ static NODE_PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/lockstep-
 const TOOLS: [&str; 2] = ["kubectl", "helm"];
 /// A kept boot that is older than any of a late member's files does not serve.
 const DATE_MARK: &str = "/lockstep/date-mark";
+/// The loader, and the libraries that a Go program may link.
+const GLIBC: [&str; 5] = [
+    "/lib64/ld-linux-x86-64.so.2",
+    "/usr/lib/x86_64-linux-gnu/libc.so.6",
+    "/usr/lib/x86_64-linux-gnu/libdl.so.2",
+    "/usr/lib/x86_64-linux-gnu/libpthread.so.0",
+    "/usr/lib/x86_64-linux-gnu/libresolv.so.2",
+];
 const PROGRAMS: &str = "/usr/local/bin";
 
 pub struct Supplier<'a> {
@@ -54,14 +62,10 @@ fn give(member: &mut Member, path: &str, source: PathBuf) {
     member.files.push(GuestFile { path: path.to_owned(), source: Source::Local(source) });
 }
 
-fn builds_of(episode: &Episode) -> Vec<Build> {
+/// An episode's `build` commands.
+pub fn builds_of(episode: &Episode) -> Vec<Build> {
     let builds = |plan| if let Plan::Test(_, test) = plan { test.outside.builds } else { Vec::new() };
     episode.members.iter().filter_map(plan_of).flat_map(builds).collect()
-}
-
-/// The names of the images that an episode's `build` commands make.
-pub fn built_images(episode: &Episode) -> Vec<String> {
-    builds_of(episode).into_iter().flat_map(|build| build.images).collect()
 }
 
 /// The file is in Lockstep's own cache of images.
@@ -72,9 +76,15 @@ fn with_fixed_time(path: PathBuf) -> io::Result<PathBuf> {
     Ok(path)
 }
 
-fn finish_program(path: &Path) -> io::Result<()> {
+/// It changes with the image.
+fn key_of(label: &str, image: &Path) -> io::Result<String> {
+    let found = image.join("index.json").metadata().or_else(|_| image.metadata())?;
+    Ok(format!("{label}-{}-{}-{}.{}", found.dev(), found.ino(), found.ctime(), found.ctime_nsec()))
+}
+
+fn finish_program(path: &Path, mode: u32) -> io::Result<()> {
     let file = File::open(path)?;
-    file.set_permissions(Permissions::from_mode(0o755))?;
+    file.set_permissions(Permissions::from_mode(mode))?;
     file.set_modified(fixed_time())?;
     file.sync_all()
 }
@@ -110,9 +120,11 @@ impl<'a> Supplier<'a> {
         self.lasting.get(&node_image::key(version)?, |path| node_image::build(version, None, path, self.tell))
     }
 
-    fn program(&self) -> io::Result<PathBuf> {
+    fn program(&self, mode: u32) -> io::Result<PathBuf> {
         static KEY: LazyLock<String> = LazyLock::new(|| format!("program-{}", blake3::hash(NODE_PROGRAM)));
-        self.lasting.get(&KEY, |path| fs::write(path, NODE_PROGRAM).and_then(|()| finish_program(path)))
+        self.lasting.get(&format!("{}-{mode:o}", *KEY), |path| {
+            fs::write(path, NODE_PROGRAM).and_then(|()| finish_program(path, mode))
+        })
     }
 
     async fn give_software(&self, node: &mut Member, software: &Software, images: &mut Images) -> io::Result<()> {
@@ -142,7 +154,7 @@ impl<'a> Supplier<'a> {
             (self.staged, self.staged_in_order, self.built) = Default::default();
             for build in builds_of(episode) {
                 (self.tell)(&format!("Building {} with `{}`", build.images.join(", "), build.run.join(" ")));
-                let outcome = building::run(&build, &self.copies, &self.program()?)?;
+                let outcome = building::run(&build, &self.copies, &self.program(0o755)?)?;
                 building::check_contexts(&outcome.builds, self.left_out)?;
                 self.built.push((build, outcome));
             }
@@ -184,11 +196,12 @@ impl<'a> Supplier<'a> {
         let node_image = episode.members.first().and_then(|node| node.image.clone());
         for (index, steps) in episode.machine_places() {
             let member = episode.members[index].machine_mut(steps);
-            match plan_of(member) {
-                None => continue,
-                Some(Plan::Node(_, node)) => self.give_software(member, &node.software, images).await?,
-                Some(Plan::Balancer(_)) => {}
-                Some(Plan::Registry(names)) => {
+            let Some(plan) = plan_of(member) else { continue };
+            let mut program = self.program(0o755)?;
+            match plan {
+                Plan::Node(_, node) => self.give_software(member, &node.software, images).await?,
+                Plan::Balancer(_) => {}
+                Plan::Registry(names) => {
                     let mut marks = Vec::new();
                     for (nth, name) in names.iter().enumerate() {
                         let Some(archive) = self.archive(name, images).await? else { continue };
@@ -202,15 +215,22 @@ impl<'a> Supplier<'a> {
                         give(member, DATE_MARK, newest);
                     }
                 }
-                Some(Plan::Test(_, test)) => {
+                Plan::Test(_, test) => {
                     self.stage_files(member, test.step.as_ref())?;
                     self.give_outside(member, &test.outside).await?;
                     if let Some(Source::Local(image)) = &node_image {
                         self.give_tools(member, image).map_err(about("the nodes' image"))?;
+                        self.give_libraries(member, image)?;
+                    }
+                    // Its image may name another user, and the program must be root to join the cluster.
+                    if test.step.is_some() && member.has_image() {
+                        member.user = Some("0:0".into());
+                    } else if member.has_image() {
+                        program = self.program(0o4755)?;
                     }
                 }
             }
-            give(member, PROGRAM, self.program()?);
+            give(member, PROGRAM, program);
             member.needs.node_plan = false;
         }
         Ok(())
@@ -272,11 +292,40 @@ impl<'a> Supplier<'a> {
         Ok(())
     }
 
+    /// A test's own image may have no glibc, as Alpine has none. It then gets that of the nodes, for their `kubectl`.
+    fn give_libraries(&self, test: &mut Member, nodes: &Path) -> io::Result<()> {
+        let Some(Source::Local(own)) = test.image.as_ref().filter(|it| it.packed_digest().is_none()) else {
+            return Ok(());
+        };
+        let find = |image: &Path, folder: &Path, path: &str| {
+            lockstep_oci::find(image, &folder.with_file_name("unpacked"), path.as_ref())
+        };
+        let has_loader = self
+            .lasting
+            .get(&key_of("loader", own)?, |note| fs::write(note, find(own, note, GLIBC[0])?.map_or("", |_| "yes")))?;
+        if has_loader.metadata()?.len() > 0 {
+            return Ok(());
+        }
+        let name = |path: &str| path.rsplit('/').next().unwrap_or_default().to_owned();
+        let folder = self.lasting.get(&key_of("glibc", nodes)?, |folder| {
+            fs::create_dir(folder)?;
+            for path in GLIBC {
+                let (Some(found), copy) = (find(nodes, folder, path)?, folder.join(name(path))) else { continue };
+                fs::copy(found, &copy).and_then(|_| finish_program(&copy, 0o755))?;
+            }
+            Ok(())
+        })?;
+        for (path, copy) in GLIBC.map(|path| (path, folder.join(name(path)))) {
+            if copy.exists() && lacks(test, path) {
+                give(test, path, copy);
+            }
+        }
+        Ok(())
+    }
+
     /// A folder with these programs of a node's image. `label` stands for their names.
     fn programs_of(&self, image: &Path, label: &str, names: &[&str]) -> io::Result<PathBuf> {
-        let found = if image.is_dir() { image.join("index.json").metadata() } else { image.metadata() }?;
-        let key = format!("{label}-{}-{}-{}.{}", found.dev(), found.ino(), found.ctime(), found.ctime_nsec());
-        self.lasting.get(&key, |folder| {
+        self.lasting.get(&key_of(label, image)?, |folder| {
             fs::create_dir(folder)?;
             for name in names {
                 let path = Path::new(PROGRAMS).join(name);
@@ -284,7 +333,7 @@ impl<'a> Supplier<'a> {
                 let lacking =
                     || io::Error::other(format!("it has no {name}\n help: build it with `lockstep node-image`"));
                 fs::copy(unpacked.ok_or_else(lacking)?, folder.join(name))?;
-                finish_program(&folder.join(name))?;
+                finish_program(&folder.join(name), 0o755)?;
             }
             File::open(folder)?.set_modified(fixed_time())
         })

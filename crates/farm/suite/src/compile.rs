@@ -2,7 +2,11 @@
 //!
 //! They run as the user typed them, with a stand-in for what runs each test program. So they read their own flags, and no test runs here.
 
-use crate::{Supplier, give, given, outside, toolchain::is_system};
+use crate::{
+    Supplier, give, given, outside,
+    staging::{self, Times},
+    toolchain::is_system,
+};
 use lockstep_episode::Member;
 use lockstep_suite_plan::{Plan, Program, RESULTS_FOLDER, Runner};
 use memchr::memmem;
@@ -138,7 +142,7 @@ impl Supplier<'_> {
         }
     }
 
-    /// Tests know the paths at which Cargo has built their package's other programs, so those go there too.
+    /// Tests know the paths at which Cargo has built their package's other programs, libraries and files, so those go there too.
     fn cargo_programs(
         &self,
         mut command: Command,
@@ -153,18 +157,34 @@ impl Supplier<'_> {
             let help = "add --tests to the command, and run them with `cargo test --doc`";
             return Err(io::Error::other(format!("the documentation's tests cannot be compiled ahead\n help: {help}")));
         }
-        let mut programs = noted(notes, configured)?;
+        let messages = Vec::from_iter(messages.lines().flat_map(serde_json::from_str::<Value>));
+        let list = |value: &'_ Value| value.as_array().cloned().unwrap_or_default();
+        let is_local = |message: &Value| message["package_id"].as_str().is_some_and(|id| id.contains("path+file:"));
+        let mut configured = configured.to_vec();
+        for script in messages.iter().filter(|it| it["reason"] == "build-script-executed" && is_local(it)) {
+            configured.extend(list(&script["env"]).iter().filter_map(|pair| pair[0].as_str()).map(str::to_owned));
+            if let Some(folder) = script["out_dir"].as_str() {
+                // The next episode may build it otherwise.
+                give(member, folder, staging::stage(folder.as_ref(), false, Times::Fixed, [].into(), &self.copies)?)?;
+            }
+        }
+        let mut programs = noted(notes, &configured)?;
         programs
             .iter_mut()
             .try_for_each(|(program, copy)| self.give_surroundings(member, program, &fs::read(copy)?))?;
         let mut targets = BTreeMap::new();
-        for message in messages.lines().flat_map(serde_json::from_str::<Value>) {
+        for message in &messages {
+            let is_loaded = is_local(message) && list(&message["target"]["crate_types"]).contains(&"cdylib".into());
+            let libraries = list(&message["filenames"]);
+            for path in libraries.iter().filter_map(Value::as_str).filter(|path| is_loaded && path.ends_with(".so")) {
+                give(member, path, self.copies.file(&fs::read(path)?, 0o755)?)?;
+            }
             let Some(path) = message["executable"].as_str() else { continue };
             match programs.iter().position(|(program, _)| program.words[0] == path) {
                 Some(nth) => {
-                    _ = targets.insert(nth, describe_target(&message, command.get_current_dir().unwrap_or(notes)))
+                    _ = targets.insert(nth, describe_target(message, command.get_current_dir().unwrap_or(notes)))
                 }
-                None if message["target"]["kind"][0] != "bin" => {}
+                None if message["target"]["kind"][0] != "bin" && message["target"]["kind"][0] != "example" => {}
                 None => give(member, path, self.copies.file(&fs::read(path)?, 0o755)?)?,
             }
         }

@@ -132,16 +132,19 @@ impl Entry {
 
 struct Listing {
     paths: Vec<PathBuf>,
-    /// They are read once, since a file that is not copied can change them. A project's own folder has none: results go there.
+    /// They are read once, since a file that is not copied can change them. A project's own folder has none, since results
+    /// go there, and nor has one that holds anything else of Lockstep's.
     folder_times: BTreeMap<PathBuf, SystemTime>,
 }
 
 impl Listing {
     fn new(source: &Path, heeds_git: bool, left_out: HashSet<PathBuf>) -> io::Result<Self> {
+        let undated = HashSet::<_>::from_iter(left_out.iter().flat_map(|path| path.ancestors()).map(Path::to_owned));
         let paths = list(source, heeds_git, left_out)?;
-        let dated = paths.iter().filter(|path| !heeds_git || *path != source).filter_map(|path| {
-            Some((path.clone(), path.symlink_metadata().ok().filter(fs::Metadata::is_dir)?.modified().ok()?))
-        });
+        let dated =
+            paths.iter().filter(|path| !heeds_git || *path != source && !undated.contains(*path)).filter_map(|path| {
+                Some((path.clone(), path.symlink_metadata().ok().filter(fs::Metadata::is_dir)?.modified().ok()?))
+            });
         Ok(Self { folder_times: dated.collect(), paths })
     }
 }

@@ -35,6 +35,8 @@ pub struct Plan {
     pub step: Option<(Vec<String>, String)>,
     /// It starts once the cluster is ready, and says so.
     pub completes_setup: bool,
+    /// The project's folder and its inputs, which belong to the user that the test runs as.
+    pub project: Vec<String>,
     pub each: bool,
     pub runner: Option<Runner>,
     /// The command that prints the tests' names, if no runner does that.

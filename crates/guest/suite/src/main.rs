@@ -3,6 +3,7 @@
 mod ports;
 mod process;
 mod runners;
+mod user;
 
 use anyhow::{Context, Result, bail, ensure};
 use lockstep_suite_plan::{
@@ -41,6 +42,7 @@ fn tell(line: &Value) -> Result<()> {
 
 fn run(words: Vec<String>) -> Result<i32> {
     let plan: Plan = read(PLAN_PATH)?;
+    user::become_own(&plan)?;
     let job = serde_json::from_str(&env::var(JOB_VARIABLE).context("only the member of a [test] table can run this")?)?;
     plan.versions.iter().try_for_each(|(program, version)| check_version(program, version))?;
     fs::create_dir_all(RESULTS_FOLDER)?;

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use lockstep_suite_plan::{JOB_VARIABLE, Program};
 use std::{
     io::{self, BufRead, BufReader, Write},
-    os::unix::process::ExitStatusExt,
+    os::unix::process::{CommandExt, ExitStatusExt},
     process::{Command, ExitStatus, Stdio},
     sync::mpsc::{self, RecvTimeoutError},
     thread,
@@ -20,6 +20,8 @@ const GO_MARKS: [u8; 3] = [0x16, 0x0f, 0x0e];
 pub fn command<'a>(program: &Program, arguments: impl IntoIterator<Item = &'a str>) -> Command {
     let mut command = Command::new(&program.words[0]);
     command.args(arguments).current_dir(&program.folder).envs(&program.env).env_remove(JOB_VARIABLE);
+    // As in a shell, a suite that signals its whole group hits only its own processes.
+    command.process_group(0);
     command
 }
 

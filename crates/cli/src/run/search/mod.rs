@@ -107,6 +107,7 @@ struct Shared {
 impl Search {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let Self { file, for_ns, branches, first, out, shared, overrides } = self;
+        let overrides = overrides.writing_to(shared.own_paths(&out).iter().map(PathBuf::as_path));
         let plan = async |_: &Destination| {
             let mut episode = load::load_all(&[file.into()], &overrides, shared.place.programs()).await?.remove(0);
             episode.branches.retain(|_| episode.sweeps.is_empty());
@@ -141,6 +142,7 @@ impl Shrink {
 impl Retry {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let Self { folder, file, runs, for_ns, out, shared, overrides } = self;
+        let overrides = overrides.writing_to(shared.own_paths(&out).iter().map(PathBuf::as_path));
         let plan = async |_: &Destination| {
             let (folder, record) = failed_run(&folder)?;
             let retry = Some(settings(&folder, record, runs)?);
@@ -202,6 +204,16 @@ fn name_shared_mounts(episode: &Episode, printer: Printer) {
 }
 
 impl Shared {
+    /// The files and the folder that it writes.
+    fn own_paths(&self, out: &Path) -> Vec<PathBuf> {
+        findings::FILES
+            .map(|name| out.join(name))
+            .into_iter()
+            .chain([out.to_owned()])
+            .chain(self.junit.path.clone())
+            .collect()
+    }
+
     async fn run(
         &self,
         plan: impl AsyncFnOnce(&Destination) -> Result<Plan>,
@@ -234,9 +246,8 @@ impl Shared {
         if matches!(search.goal, Goal::All | Goal::First) {
             episodes.iter().for_each(|episode| name_shared_mounts(episode, printer));
         }
-        let own = findings::FILES.map(|name| destination.out.join(name));
-        let uploader =
-            crate::folder::written::left_out_by(client, own.iter().chain([&destination.out]).map(PathBuf::as_path));
+        let own = self.own_paths(&destination.out);
+        let uploader = crate::folder::written::left_out_by(client, own.iter().map(PathBuf::as_path));
         printer.left_out(&interrupt.or(uploader.upload(&mut episodes).err_into()).await?);
         let submission = Submission { fresh: self.fresh, search: Some(search), retry, ..Submission::of(episodes) };
         let batch = self.place.submit(client, submission, interrupt).await?;

@@ -1,6 +1,6 @@
 //! Projects that were written for kind. The machine's `docker` is a script around umoci and skopeo, and its web a local proxy.
 
-use crate::support::{Running, Scratch, eventually, repository};
+use crate::support::{Farm, Finished, Running, Scratch, eventually, members::verdict_member, repository};
 use std::fs::File;
 
 fn with_project() -> Scratch {
@@ -108,4 +108,62 @@ fn a_makefile_for_kind_runs_as_it_is_and_an_ignored_refusal_fails() {
     scratch.shell("rm web/index.yaml");
     let refused = check().exits(2);
     assert!(refused.stderr.contains("cannot fetch http://charts.example:8080/index.yaml"), "{}", refused.stderr);
+}
+
+#[test]
+fn a_build_that_copies_results_is_refused_before_the_boot() {
+    let scratch = with_project();
+    let episode = "kubernetes.build = [{ image = 'shop:dev', run = ['docker', 'build', '-t', 'shop:dev', 'all'] }]";
+    scratch
+        .write("all/Dockerfile", "FROM scratch\nCOPY out/plain/episode.json /all\n")
+        .write("e.toml", format!("{episode}\ntest.command = ['true']"));
+    scratch
+        .write("plain.toml", verdict_member("m", &["true"]))
+        .lockstep(&["run", "plain.toml", "--out", "all/out"])
+        .exits(0);
+    let said = scratch.lockstep(&["run", "e.toml"]).exits(2).stderr;
+    assert!(said.contains("may hold secrets: out\n") && said.contains("all/.dockerignore"), "{said}");
+}
+
+/// The farm has no hosts, so the episodes are only submitted, and no cluster boots.
+#[test]
+fn each_episode_has_the_images_and_files_of_its_own_build() {
+    let scratch = with_project();
+    scratch
+        .write("e2e/app/Dockerfile", "FROM scratch\nCOPY version /version\n")
+        .write("e2e/app/version", "flavour-released");
+    scratch.shell("export DOCKER_STORE=store; mkdir released; machine/docker build -t shop:1 e2e/app; machine/docker save --output released/shop.tar shop:1");
+    for name in ["kubectl", "helm"] {
+        scratch.write(&format!("nodes/usr/local/bin/{name}"), "");
+    }
+    let member = "[[member]]\nname = 'shop'\nimage = 'shop:1'\ncommand = ['true']";
+    for (name, flavour) in [("a", "plain"), ("b", "tls"), ("c", "plain")] {
+        let build = format!("printf %s-{flavour} flavour > app/version; docker build -t shop:1 app");
+        let cluster =
+            format!("{{ node_image = '../nodes', build = [{{ image = 'shop:1', run = ['sh', '-c', '{build}'] }}] }}");
+        let episode =
+            format!("kubernetes = {cluster}\ntest.command = ['true']\n{member}\nfiles.'/version' = 'app/version'");
+        scratch.write(&format!("e2e/{name}.toml"), episode);
+    }
+    scratch.write("e2e/d.toml", format!("{member}\nverdict = true"));
+    let farm = Farm::up_in(scratch, 0);
+    farm.lockstep(&["run", "e2e", "--images", "released", "--batch", "all", "--detach"]).exits(0);
+    for (nth, flavour) in ["plain", "tls", "plain", "released"].into_iter().enumerate() {
+        let ask = format!(
+            r#"curl -sf -H "Authorization: Bearer $LOCKSTEP_TOKEN" $LOCKSTEP_SERVER/v1/batches/all/episodes/{nth}"#
+        );
+        let uploads = "grep -o '\"stored\":\"[0-9a-f]*' | sed 's|.*\"|farm/objects/v1/files/|'";
+        let script = format!("{ask} | {uploads} | xargs grep -aohE 'flavour-(plain|tls|released)' | sort -u");
+        assert_eq!(Finished::of(farm.other_command("sh", &["-c", &script])).ok(), format!("flavour-{flavour}"));
+    }
+}
+
+#[test]
+fn a_test_image_needs_neither_root_nor_glibc() {
+    let scratch = Scratch::with_node_images();
+    let episode = "kubernetes.install = [{ run = ['kubectl', 'create', 'namespace', 'shop'] }]
+        test.image = '../box.tar'
+        test.command = ['busybox', 'sh', '-ec', 'busybox id -u; kind create cluster; kubectl get namespace shop -o name; kind get clusters']";
+    scratch.pack_busybox_for_user().write("project/e.toml", episode).lockstep(&["run", "project/e.toml"]).exits(0);
+    assert_eq!(scratch.stdout("e", "test"), "namespace/shop created\n1000\nnamespace/shop\nkind\n");
 }

@@ -8,6 +8,7 @@ use crate::{
     give,
     outside::{ask, command},
 };
+use itertools::Itertools;
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -39,17 +40,11 @@ impl Toolchain<'_> {
         self.supplier.lasting.get(&key, |folder| fs::create_dir(folder))
     }
 
-    pub(super) fn set(&mut self, variables: &[(&str, &str)]) {
-        for (name, value) in variables {
-            self.member.env.entry((*name).into()).or_insert((*value).into());
-        }
-    }
-
     /// Gives the folder of its programs. The packages are compiled here first, so the member finds them in Go's cache.
     pub(super) fn add_go(&mut self, program: &Path) -> io::Result<PathBuf> {
         let (folder, own) = (self.folder, self.own_folder("go")?);
         let go = |arguments: &[&str]| command(program, folder, arguments);
-        let settings = ask(&mut go(&["env", "-json", "GOROOT", "GOMODCACHE", "GOFLAGS", "CGO_ENABLED"]))?;
+        let settings = ask(&mut go(&["env", "-json", "GOROOT", "GOVERSION", "GOMODCACHE", "GOFLAGS", "CGO_ENABLED"]))?;
         let settings: BTreeMap<String, String> = serde_json::from_str(&settings)?;
         let setting = |name: &str| settings.get(name).map_or("", String::as_str);
         let root = Path::new(setting("GOROOT"));
@@ -67,12 +62,32 @@ impl Toolchain<'_> {
             ("GONOPROXY", "none"),
             ("GOSUMDB", "off"),
         ];
-        (self.supplier.tell)("Compiling the project's Go packages");
-        // What fails here fails again in the member, if the suite needs it.
-        _ = ask(&mut go(&["mod", "download"]));
-        for arguments in [&["mod", "download"][..], &["test", "-exec=true", "./..."]] {
+        let own_go = |folder: &Path, arguments: &[&str]| {
             let mut go = command(&root.join("bin/go"), folder, arguments);
-            _ = ask(go.envs(shared).env("GOPROXY", format!("file://{}/cache/download", setting("GOMODCACHE"))));
+            go.envs(shared).env("GOPROXY", format!("file://{}/cache/download", setting("GOMODCACHE")));
+            go
+        };
+        let folders = Vec::from_iter([folder.to_owned()].into_iter().chain(self.folders_with("go.mod")).unique());
+        // What fails here fails again in the member, if the suite needs it.
+        for folder in &folders {
+            _ = ask(&mut command(program, folder, &["mod", "download"]));
+            _ = ask(&mut own_go(folder, &["mod", "download"]));
+        }
+        // Go writes the time into its cache whenever it runs, and the same project must give the same files.
+        let state = || {
+            let downloads = WalkDir::new(Path::new(&modules).join("cache")).sort_by_file_name().into_iter().flatten();
+            let downloads = Vec::from_iter(downloads.map(walkdir::DirEntry::into_path));
+            let copies =
+                Vec::from_iter(self.member.files.iter().filter(|file| Path::new(&file.path).starts_with(folder)));
+            own.join(format!("compiled-{}", blake3::hash(format!("{settings:?} {copies:?} {downloads:?}").as_bytes())))
+        };
+        if !state().exists() {
+            (self.supplier.tell)("Compiling the project's Go packages");
+            folders.iter().for_each(|folder| _ = ask(&mut own_go(folder, &["test", "-exec=true", "./..."])));
+            named(&own, "", |name| name.starts_with("compiled-"))
+                .iter()
+                .for_each(|old| _ = fs::remove_file(own.join(old)));
+            File::create(state())?;
         }
         self.set(&shared);
         self.set(&[("GOPROXY", "off")]);
@@ -93,9 +108,18 @@ impl Toolchain<'_> {
             files.iter().try_for_each(|file| self.send(&root.join(file)))?;
             self.send_parts(root, rest)?;
         }
-        if self.folder.join("Cargo.toml").exists() {
+        // A workspace below the top has a lock file of its own. One that Cargo cannot fetch for fails in the member, if it is needed.
+        let is_usable = |folder: &PathBuf| {
+            folder == self.folder
+                || self.has(&folder.join("Cargo.lock"))
+                    && ask(&mut command(cargo, folder, &["fetch", "--locked"])).is_ok()
+        };
+        let workspaces = Vec::from_iter(self.folders_with("Cargo.toml").into_iter().filter(is_usable));
+        if let Some((first, others)) = workspaces.split_first() {
             let own = self.own_folder("cargo")?;
-            let config = ask(command(cargo, self.folder, &["vendor"]).arg(own.join("crates")))?;
+            let mut vendor = command(cargo, first, &["vendor"]);
+            others.iter().for_each(|folder| _ = vendor.arg("--sync").arg(folder.join("Cargo.toml")));
+            let config = ask(vendor.arg(own.join("crates")))?;
             fix_times(&own).and_then(|()| self.send(&own))?;
             let config = self.supplier.copies.file(config.as_bytes(), 0o644)?;
             give(self.member, Path::new(CARGO_HOME).join("config.toml"), config)?;

@@ -5,25 +5,24 @@
 mod compilers;
 mod prefix;
 mod python;
+mod search_path;
+mod shims;
+mod uv;
 
-use crate::{Supplier, cache::about, give, given, staging::Times};
-use itertools::Itertools;
-use lockstep_episode::{DEFAULT_PATH, GuestFile, Member};
-use lockstep_suite_plan::{PROGRAM, Plan};
+use crate::{Supplier, cache::about, give, given, links::leads_alike, staging::Times};
+use lockstep_episode::{GuestFile, Member};
+use lockstep_suite_plan::{Plan, Runner};
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     env,
-    ffi::OsString,
-    fs::{self, File},
+    fs::File,
     io::{self, Read},
-    os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
-use walkdir::{DirEntry, WalkDir};
+use walkdir::WalkDir;
 
 /// The programs that were sent one by one.
 const TOOLS_FOLDER: &str = "/lockstep/tools";
-const LACKING_FOLDER: &str = "/lockstep/lacking";
 /// Where a Kubernetes cluster puts its own programs.
 const CLUSTERS_FOLDER: &str = "/usr/local/bin";
 
@@ -33,12 +32,22 @@ pub fn is_system(path: &Path) -> bool {
     has(path) && path.canonicalize().is_ok_and(|real| has(&real))
 }
 
-/// The words of a script's first line, without `env` and its flags.
-fn interpreter(script: &Path) -> Option<String> {
+/// The start of a script, from after its `#!`.
+fn script(path: &Path) -> Option<String> {
     let mut start = Vec::new();
-    File::open(script).ok()?.take(1024).read_to_end(&mut start).ok()?;
-    let line = str::from_utf8(start.strip_prefix(b"#!")?.split(|byte| *byte == b'\n').next()?).ok()?;
-    line.split_whitespace().find(|word| !word.ends_with("/env") && !word.starts_with('-')).map(str::to_owned)
+    File::open(path).ok()?.take(4096).read_to_end(&mut start).ok()?;
+    Some(String::from_utf8_lossy(start.strip_prefix(b"#!")?).into())
+}
+
+/// The program in a script's first line, without `env` and its flags.
+fn interpreter(path: &Path) -> Option<String> {
+    let script = script(path)?;
+    let mut words = script.lines().next()?.split_whitespace();
+    words.find(|word| !word.ends_with("/env") && !word.starts_with('-')).map(str::to_owned)
+}
+
+fn name_of(path: &(impl AsRef<Path> + ?Sized)) -> &str {
+    path.as_ref().file_name().and_then(|name| name.to_str()).unwrap_or_default()
 }
 
 struct Toolchain<'a> {
@@ -46,10 +55,16 @@ struct Toolchain<'a> {
     member: &'a mut Member,
     plan: &'a mut Plan,
     folder: &'a Path,
+    /// The command, or as much of it as matters.
+    words: &'a [String],
+    /// The paths that the test has in its folder, before it has any toolchain.
+    project: Vec<PathBuf>,
     /// The programs that have been dealt with.
     known: HashSet<PathBuf>,
-    /// For a folder of the shell's `PATH`, such as one of shims, the folder that has the real programs.
-    real_folders: HashMap<PathBuf, PathBuf>,
+    /// For a program of the shell's, such as a shim, the one that it runs.
+    real_programs: HashMap<PathBuf, PathBuf>,
+    /// The shell's program for each toolchain, and the folder that has that toolchain's real programs.
+    real_folders: Vec<(PathBuf, PathBuf)>,
 }
 
 /// All that a toolchain follows from, beside this machine, and all that it changes.
@@ -58,7 +73,7 @@ struct Setting {
     files: Vec<GuestFile>,
     env: BTreeMap<String, String>,
     plan: Plan,
-    program: Option<String>,
+    words: Vec<String>,
     folder: PathBuf,
 }
 
@@ -76,53 +91,54 @@ impl Supplier<'_> {
         if member.has_image() {
             return Ok(());
         }
+        // Episodes that differ only in the rest share a toolchain.
+        let words =
+            if words.first().is_some_and(|it| name_of(it) == uv::NAME) { words } else { &words[..words.len().min(1)] };
+        let others =
+            Vec::from_iter(member.env.extract_if(.., |name, _| name != "PATH" && !name.starts_with(uv::VARIABLES)));
         let setting = |member: &Member, plan: &Plan| Setting {
             files: member.files.clone(),
             env: member.env.clone(),
             plan: plan.clone(),
-            program: words.first().cloned(),
+            words: words.to_vec(),
             folder: folder.to_owned(),
         };
         let before = setting(member, plan);
-        if let Some(Given([_, after])) = self.toolchains.borrow().iter().find(|Given([known, _])| *known == before) {
-            (member.files, member.env, *plan) = (after.files.clone(), after.env.clone(), after.plan.clone());
-            return Ok(());
+        let known = self.known.borrow().toolchains.iter().find(|it| it.0[0] == before).map(|it| it.0[1].clone());
+        if let Some(after) = known {
+            (member.files, member.env, *plan) = (after.files, after.env, after.plan);
+        } else {
+            self.find_toolchain(member, plan, words, folder)?;
+            self.known.borrow_mut().toolchains.push(Given([before, setting(member, plan)]));
         }
-        self.find_toolchain(member, plan, words.first(), folder)?;
-        self.toolchains.borrow_mut().push(Given([before, setting(member, plan)]));
+        member.env.extend(others);
         Ok(())
     }
 
-    fn find_toolchain(
-        &self,
-        member: &mut Member,
-        plan: &mut Plan,
-        program: Option<&String>,
-        folder: &Path,
-    ) -> io::Result<()> {
-        let in_project = member.files.iter().filter(|file| Path::new(&file.path).starts_with(folder));
-        let project = in_project.filter_map(|file| given(member, file.path.as_ref())).flat_map(WalkDir::new).flatten();
-        let names = member.files.iter().map(|file| PathBuf::from(&file.path)).chain(project.map(DirEntry::into_path));
-        let has_python = names.into_iter().any(|path| path.extension() == Some("py".as_ref()));
-        let mut usual = Vec::from_iter(plan.list.first().cloned());
-        if plan.compiled.is_empty() {
-            usual.extend(program.cloned());
-            let marks = [("go.mod", "go"), ("go.work", "go"), ("Cargo.toml", "cargo")];
-            usual.extend(
-                marks
-                    .iter()
-                    .filter(|(file, _)| given(member, &folder.join(file)).is_some())
-                    .map(|(_, tool)| (*tool).into()),
+    fn find_toolchain(&self, member: &mut Member, plan: &mut Plan, words: &[String], folder: &Path) -> io::Result<()> {
+        let mut project = Vec::new();
+        for top in member.files.iter().map(|file| Path::new(&file.path)).filter(|path| path.starts_with(folder)) {
+            let Some(copy) = given(member, top) else { continue };
+            let entries = WalkDir::new(&copy).sort_by_file_name().into_iter().flatten();
+            project.extend(
+                entries.map(|it| top.iter().chain(it.path().iter().skip(copy.iter().count())).collect::<PathBuf>()),
             );
         }
-        usual.extend(["python3", "python"].into_iter().filter(|_| has_python).map(str::to_owned));
-        let (named, known, real_folders) = (plan.tools.clone(), HashSet::new(), HashMap::new());
-        let mut toolchain = Toolchain { supplier: self, member, plan, folder, known, real_folders };
+        let mut names =
+            member.files.iter().map(|file| Path::new(&file.path)).chain(project.iter().map(PathBuf::as_path));
+        let has_python = names.any(|path| path.extension() == Some("py".as_ref()));
+        let (named, known, real_programs, real_folders) =
+            (plan.tools.clone(), HashSet::new(), HashMap::new(), Vec::new());
+        let mut toolchain =
+            Toolchain { supplier: self, member, plan, folder, words, project, known, real_programs, real_folders };
         for name in named {
-            let lacking = || io::Error::other(format!("`tools` names `{name}`, which your shell does not have"));
-            toolchain.add(&name, &toolchain.find(&name).ok_or_else(lacking)?, true).map_err(about(&name))?;
+            if !toolchain.is_stand_in(&name) {
+                let lacking = || io::Error::other(format!("`tools` names `{name}`, which your shell does not have"));
+                toolchain.add(&name, &toolchain.find(&name).ok_or_else(lacking)?, true).map_err(about(&name))?;
+            }
         }
-        for name in usual.into_iter().filter(|name| !name.is_empty()) {
+        let pythons = ["python3", "python"].into_iter().filter(|_| has_python).map(str::to_owned);
+        for name in toolchain.usual_programs().into_iter().chain(pythons).filter(|name| !name.is_empty()) {
             if let Some(path) = toolchain.find(&name).filter(|_| !toolchain.is_clusters(&name)) {
                 toolchain.add(&name, &path, false).map_err(about(&name))?;
             }
@@ -132,6 +148,33 @@ impl Supplier<'_> {
 }
 
 impl Toolchain<'_> {
+    /// The commands' own programs, and the compilers of the project's languages.
+    fn usual_programs(&self) -> Vec<String> {
+        let mut usual = Vec::from_iter(self.plan.list.first().cloned());
+        if self.plan.compiled.is_empty() {
+            usual.extend(self.words.first().cloned());
+            let is_pythons =
+                |word: &String| python::is_name(name_of(word)) || ["pytest", uv::NAME].contains(&name_of(word));
+            // Compiling every module of a large repository takes long, and its Python tests seldom need that.
+            let looks_below = self.plan.runner != Some(Runner::Pytest) && !self.words.first().is_some_and(is_pythons);
+            for (mark, tool) in [("go.mod", "go"), ("go.work", "go"), ("Cargo.toml", "cargo")] {
+                let is_needed = self.folders_with(mark).iter().any(|folder| looks_below || folder == self.folder);
+                usual.extend(is_needed.then(|| tool.to_owned()));
+            }
+        }
+        usual
+    }
+
+    /// The project's folders that have a file of this name, but for those of other people's code and of tests' data.
+    fn folders_with(&self, name: &str) -> Vec<PathBuf> {
+        let is_aside =
+            |name: &str| name.starts_with(['.', '_']) || ["testdata", "vendor", "node_modules"].contains(&name);
+        let folders = self.project.iter().filter(|path| path.ends_with(name)).filter_map(|path| path.parent());
+        let below =
+            |folder: &Path| folder.iter().skip(self.folder.iter().count()).any(|it| is_aside(&it.to_string_lossy()));
+        folders.filter(|folder| !below(folder)).map(Path::to_owned).collect()
+    }
+
     fn find(&self, name: &str) -> Option<PathBuf> {
         which::which_in(name, env::var_os("PATH"), self.folder).ok()
     }
@@ -146,11 +189,14 @@ impl Toolchain<'_> {
         above.any(|file| Path::new(&file.path).canonicalize().is_ok_and(|real| crate::is_from(file, &real)))
     }
 
-    /// `kind` and `docker` are written there once the member runs.
+    /// These are written among the cluster's programs once the member runs. The real ones could not work there.
+    fn is_stand_in(&self, name: impl AsRef<Path>) -> bool {
+        self.plan.has_kubernetes && (name.as_ref() == "kind" || name.as_ref() == "docker")
+    }
+
     fn is_clusters(&self, name: impl AsRef<Path>) -> bool {
         let name = name.as_ref();
-        let is_stand_in = self.plan.has_kubernetes && (name == "kind" || name == "docker");
-        is_stand_in || name.is_relative() && self.has(&Path::new(CLUSTERS_FOLDER).join(name))
+        self.is_stand_in(name) || name.is_relative() && self.has(&Path::new(CLUSTERS_FOLDER).join(name))
     }
 
     /// Sends a folder as it is, with its files' times, which Python's byte code goes by.
@@ -161,22 +207,34 @@ impl Toolchain<'_> {
         give(self.member, path, path.canonicalize().map_err(about(path.display()))?)
     }
 
+    fn set(&mut self, variables: &[(&str, &str)]) {
+        for (name, value) in variables {
+            self.member.env.entry((*name).into()).or_insert((*value).into());
+        }
+    }
+
     fn add(&mut self, name: &str, path: &Path, is_named: bool) -> io::Result<()> {
-        let (file, home) = (path.file_name().unwrap_or_default(), path.parent().unwrap_or(path));
         if !self.known.insert(path.to_owned()) {
             return Ok(());
         }
-        let sibling = home.join("python3");
-        let real_folder = match file.to_str().unwrap_or_default() {
+        let real_folder = match name_of(path) {
             "go" => self.add_go(path)?,
-            "cargo" | "rustc" => self.add_rust(&home.join("cargo"))?,
-            "uv" => return self.add_uv_project(path).and_then(|()| self.add_alone(name, path, is_named)),
+            file if ["cargo", "rustc"].contains(&file) || shims::is_rustups(path) => {
+                self.add_rust(&path.with_file_name("cargo"))?
+            }
             file if python::is_name(file) => self.add_python(path)?,
-            // The shims of pyenv are no scripts of Python.
-            _ if home.ends_with("shims") && sibling.exists() => self.add_python(&sibling)?,
-            _ => return self.add_alone(name, path, is_named),
+            file => {
+                if let Some(real) = self.behind_shim(path)? {
+                    self.real_programs.insert(path.to_owned(), real.clone());
+                    return self.add(name, &real, is_named);
+                } else if file == uv::NAME {
+                    self.add_uv_project(path)?;
+                }
+                return self.add_alone(name, path, is_named);
+            }
         };
-        self.real_folders.insert(home.to_owned(), real_folder);
+        self.real_programs.entry(path.to_owned()).or_insert_with(|| real_folder.join(name_of(path)));
+        self.real_folders.push((path.to_owned(), real_folder));
         Ok(())
     }
 
@@ -190,48 +248,12 @@ impl Toolchain<'_> {
         for name in in_environment.into_iter().chain(in_first_line) {
             self.find(&name).map_or(Ok(()), |interpreter| self.add(&name, &interpreter, false))?;
         }
-        if self.has(path) || is_system(path) && !is_named {
+        let is_there = if is_system(path) { !is_named || self.has(path) } else { leads_alike(self.member, path) };
+        // A link of the project's is mended or refused later.
+        if is_there || self.project.iter().any(|own| own == path) {
             return Ok(());
         }
         let copy = self.supplier.stage(&path.canonicalize()?, false, Times::Fixed)?;
         give(self.member, if name.contains('/') { path.to_owned() } else { Path::new(TOOLS_FOLDER).join(name) }, copy)
     }
-
-    /// An episode that sets `PATH` itself has said what it wants.
-    fn set_search_path(self) -> io::Result<()> {
-        if self.member.env.contains_key("PATH") {
-            return Ok(());
-        }
-        let (mut folders, mut seen, mut lacking) = (Vec::new(), HashSet::new(), BTreeSet::new());
-        for home in env::split_paths(&env::var_os("PATH").unwrap_or_default()) {
-            let home = PathBuf::from_iter(self.folder.join(home).components());
-            let real = self.real_folders.get(&home).unwrap_or(&home);
-            let is_seen = |path: &Path| self.has(path) || is_system(path);
-            folders.extend(is_seen(real).then(|| real.clone()));
-            for name in programs_in(&home).filter(|name| seen.insert(name.clone())) {
-                let is_there = is_seen(&real.join(&name)) || is_system(&home.join(&name));
-                if !is_there && !self.has(&Path::new(TOOLS_FOLDER).join(&name)) && !self.is_clusters(&name) {
-                    lacking.insert(name);
-                }
-            }
-        }
-        lacking.remove(Path::new(PROGRAM).file_name().unwrap_or_default());
-        let usual = Vec::from_iter(DEFAULT_PATH.split(':').map(PathBuf::from));
-        folders.retain(|folder| !usual.contains(folder));
-        let folders =
-            [TOOLS_FOLDER, LACKING_FOLDER].map(PathBuf::from).into_iter().chain(folders).chain(usual).unique();
-        self.member.env.insert("PATH".into(), folders.map(|folder| folder.display().to_string()).join(":"));
-        let key = format!("lacking-{}", blake3::hash(format!("{lacking:?}").as_bytes()));
-        let links = self.supplier.copies.get(&key, |links| {
-            fs::create_dir(links)?;
-            lacking.iter().try_for_each(|name| symlink(PROGRAM, links.join(name)))
-        });
-        give(self.member, LACKING_FOLDER, links?)
-    }
-}
-
-fn programs_in(folder: &Path) -> impl Iterator<Item = OsString> + use<> {
-    let is_program = |found: fs::Metadata| found.is_file() && found.permissions().mode() & 0o111 != 0;
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.filter(move |entry| entry.path().metadata().is_ok_and(is_program)).map(|entry| entry.file_name())
 }

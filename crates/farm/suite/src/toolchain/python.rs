@@ -1,10 +1,10 @@
 //! A Python, with its virtual environment and the other folders that it imports from.
 
 use super::{
-    Toolchain, is_system,
+    Toolchain, is_system, name_of,
     prefix::{holds_home, named},
 };
-use crate::{give, outside, staging::Times};
+use crate::{give, links::leads_alike, outside, staging::Times};
 use itertools::Itertools;
 use path_clean::PathClean;
 use serde::Deserialize;
@@ -12,6 +12,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
 };
+use walkdir::{DirEntry, WalkDir};
 
 /// The first folder that it would import from is the project's, whose own `json.py` must not run here.
 const QUESTION: &str = "import sys
@@ -22,11 +23,12 @@ homes = [base, os.path.dirname(os.path.dirname(real)), os.path.dirname(getattr(s
 finders = [it for name, it in list(sys.modules.items()) if name.startswith('__editable__')]
 editable = [path for it in finders for path in getattr(it, 'MAPPING', {}).values()]
 editable += [path + '.py' for path in editable]
-print(json.dumps({'real': real, 'prefix': sys.prefix, 'homes': homes, 'imports': sys.path, 'editable': editable,
+print(json.dumps({'program': sys.executable, 'real': real, 'prefix': sys.prefix, 'homes': homes, 'imports': sys.path, 'editable': editable,
     'user_base': site.USER_BASE, 'user_site': site.USER_SITE}))";
 
 #[derive(Deserialize)]
 struct Answer {
+    program: PathBuf,
     real: PathBuf,
     prefix: PathBuf,
     /// The installation that it comes from, by each name that leads there.
@@ -86,23 +88,11 @@ fn own_parts(prefix: &Path, real: &Path, imports: &[PathBuf]) -> Vec<PathBuf> {
 }
 
 impl Toolchain<'_> {
-    /// `uv run` brings the project's environment up to date, which needs the internet. So that is done here.
-    pub(super) fn add_uv_project(&mut self, uv: &Path) -> io::Result<()> {
-        if self.folder.join("pyproject.toml").exists() {
-            let question = ["run", "python", "-c", "import sys; print(sys.executable)"];
-            let python = outside::ask(&mut outside::command(uv, self.folder, &question))?;
-            let folder = self.add_python(python.lines().last().unwrap_or_default().as_ref())?;
-            let environment = folder.parent().unwrap_or(&folder).display().to_string();
-            self.set(&[("UV_NO_SYNC", "1"), ("UV_PROJECT_ENVIRONMENT", &environment)]);
-        }
-        Ok(())
-    }
-
     /// Gives the folder of its programs.
     pub(super) fn add_python(&mut self, program: &Path) -> io::Result<PathBuf> {
         // The member does not get the shell's variables, such as `PYTHONPATH`.
         let answer = outside::ask(&mut outside::command(program, self.folder, &["-B", "-E", "-c", QUESTION]))?;
-        let Answer { real, prefix, homes, imports, editable, user_base, user_site } =
+        let Answer { program: own, real, prefix, homes, imports, editable, user_base, user_site } =
             serde_json::from_str(answer.lines().last().unwrap_or_default())?;
         let is_outside = |path: &&PathBuf| path.exists() && !is_system(path) && path.parent().is_some();
         let user_site = user_site.filter(|site| imports.contains(site));
@@ -130,6 +120,10 @@ impl Toolchain<'_> {
                 give(self.member, project, self.supplier.stage(&project.canonicalize()?, true, Times::Fixed)?)?;
             }
         }
+        let roots = imports.iter().chain(&editable).filter(|root| is_outside(root) && !self.has_whole(root));
+        self.add_generated(roots.flat_map(|root| self.left_out_modules(root)).unique().collect())?;
+        let runs = [own, real.clone()].into_iter().find(|it| leads_alike(self.member, it));
+        self.real_programs.extend(runs.map(|runs| (program.to_owned(), runs)));
         if let Some(base) = user_base.filter(|_| user_site.is_some()) {
             self.member.env.entry("PYTHONUSERBASE".into()).or_insert(base);
         }
@@ -140,5 +134,41 @@ impl Toolchain<'_> {
                 .extend((!version.is_empty()).then(|| (real.display().to_string(), version.trim().into())));
         }
         Ok(prefix.join("bin"))
+    }
+
+    /// The modules of a package that was installed for editing, which git ignores and Python can import.
+    fn left_out_modules(&self, root: &Path) -> Vec<PathBuf> {
+        let is_word = |name: &str| !name.is_empty() && name.chars().all(|it| it.is_alphanumeric() || it == '_');
+        let in_package = |path: &Path| path.with_file_name("__init__.py").exists();
+        let is_importable = |entry: &DirEntry| match (entry.path(), name_of(entry.path())) {
+            (path, name) if entry.file_type().is_dir() => is_word(name) && (in_package(path) || self.has(path)),
+            (_, name) => {
+                (name.ends_with(".py") || name.ends_with(".so")) && name.split('.').next().is_some_and(is_word)
+            }
+        };
+        let entries = WalkDir::new(root).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_importable);
+        entries.flatten().map(DirEntry::into_path).filter(|path| path.is_file() && !self.has(path)).collect()
+    }
+
+    /// Git also ignores modules such as `local_settings.py` for their secrets, so only those that a build makes are sent unasked.
+    fn add_generated(&mut self, modules: Vec<PathBuf>) -> io::Result<()> {
+        let is_generated = |path: &PathBuf| {
+            let name = name_of(path);
+            name.starts_with('_')
+                || name == "version.py"
+                || [".so", "_pb2.py", "_grpc.py"].iter().any(|end| name.ends_with(end))
+        };
+        let (generated, others): (Vec<_>, Vec<_>) = modules.into_iter().partition(is_generated);
+        let tell = |modules: &[PathBuf], news: &str| {
+            if !modules.is_empty() {
+                (self.supplier.tell)(&format!("{news}: {}", modules.iter().map(|path| path.display()).join(", ")));
+            }
+        };
+        tell(&generated, "Sending these modules of an editable package, which git ignores");
+        tell(&others, "The test cannot import these modules, which git ignores, unless `inputs` names them");
+        for module in generated {
+            give(self.member, &module, self.supplier.stage(&module.canonicalize()?, false, Times::Fixed)?)?;
+        }
+        Ok(())
     }
 }
