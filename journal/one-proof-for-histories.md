@@ -52,6 +52,12 @@ many blind writes can still be `incomplete`.
 
 A queue whose missing messages may have been taken by dequeues of unknown outcome stays `incomplete`. A loss looks the same.
 
+## A sound store under a sweep
+
+Redis with `appendfsync always` ran six workloads, each in 20 branches with up to three kills, restarts and freezes.
+All 100 of `register`, `list-append`, `rw-register`, `set` and a linearizable `log` passed. Of the linearizable `queue`'s,
+15 passed and 5 were `incomplete`, since an `LPOP` that timed out may have taken a message that nobody saw.
+
 ## Costs
 
 - A driver with no read after its last fault is `incomplete`.
