@@ -1473,6 +1473,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [removed-trunk-boots-again-after-a-change-of-leader](removed-trunk-boots-again-after-a-change-of-leader.md) | A removed trunk booted again after a change of leader | leaders | loss | fixed |
 | [second-agent-of-one-name-takes-over-at-restart](second-agent-of-one-name-takes-over-at-restart.md) | A second agent of one name took over at a change of leader | leaders | loss | fixed |
 | [status-in-a-cut-from-the-only-host-fails-its-clusters](status-in-a-cut-from-the-only-host-fails-its-clusters.md) | A `status` during a cut from the only host fails callers' clusters | leaders | loss | fixed |
+| [cancel-forgets-a-failure-that-waits-to-run-again](cancel-forgets-a-failure-that-waits-to-run-again.md) | A cancel forgot a failure that waited to run again | leaders | false pass | narrowed |
 | [batch-with-a-failure-exits-3-and-ci-retries-it](batch-with-a-failure-exits-3-and-ci-retries-it.md) | A batch with a failure exited with 3, on which CI runs it again | leaders | false pass | fixed |
 | [failure-in-evidence-is-dropped-when-its-host-is-closed](failure-in-evidence-is-dropped-when-its-host-is-closed.md) | A failure was dropped when its host was closed for a file that it never used | leaders | false pass | fixed |
 | [finished-failure-becomes-a-pass-when-its-hosts-disk-stalls](finished-failure-becomes-a-pass-when-its-hosts-disk-stalls.md) | A finished failure became a pass when its host's disk stalled | leaders | false pass | fixed |
@@ -1691,6 +1692,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [restore-reopens-a-host-that-computes-wrongly](restore-reopens-a-host-that-computes-wrongly.md) | A restore opened a host that computes wrongly | hosts | false pass | fixed |
 | [closed-ephemeral-host-reopens-after-a-silence](closed-ephemeral-host-reopens-after-a-silence.md) | A closed ephemeral host opened again after a silence | hosts | false pass | fixed |
 | [missing-program-goes-unnoticed-once-its-folder-was-listed](missing-program-goes-unnoticed-once-its-folder-was-listed.md) | A missing program went unnoticed once its folder had been listed | hosts | false pass | fixed |
+| [late-failure-of-a-sick-host-is-upheld-unjudged](late-failure-of-a-sick-host-is-upheld-unjudged.md) | A late failure of a sick host was upheld unjudged | hosts | wrong answer | fixed |
 | [host-says-it-has-a-file-that-its-guests-cannot-see](host-says-it-has-a-file-that-its-guests-cannot-see.md) | A host said that it had a file that its guests could not see | hosts | wrong answer | fixed |
 | [missing-file-that-arrives-before-the-hand-in-goes-unnoticed](missing-file-that-arrives-before-the-hand-in-goes-unnoticed.md) | A missing file that arrived before the hand-in went unnoticed | hosts | wrong answer | fixed |
 | [false-failure-of-a-sick-host-sticks-after-its-agent-restarts](false-failure-of-a-sick-host-sticks-after-its-agent-restarts.md) | A sick host's false failure stuck after its agent restarted | hosts | wrong answer | fixed |

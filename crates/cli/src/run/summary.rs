@@ -382,6 +382,10 @@ impl Summary {
             let any = if done < self.expected { format!(": {lacking}") } else { String::new() };
             writeln!(io::stdout(), "the batch was cancelled, since {}{any}", by.reason())?;
         }
+        // Such a failure is in no verdict.
+        if conclusion.result == lockstep_api::BatchResult::Failed && batch.failures() == 0 {
+            return Exit::of_batch(conclusion, batch.cancelled_by);
+        }
         // A restored farm runs episodes again, and may then hold other verdicts than those that were saved here.
         let count = |outcome| self.counts.get(&outcome).copied().unwrap_or(0);
         let saved = Batch {

@@ -148,6 +148,17 @@ fn a_cancel_and_a_dead_agent() {
 }
 
 #[test]
+fn a_cancel_while_it_waits_to_run_again() {
+    let mut held = Held::at("results", FAILS_ONCE);
+    held.nodes.lockstep(&["drain", "other"]).ok();
+    kill(&mut held.small);
+    eventually("the attempt is lost", || (held.nodes.batch("batch")["running"] == 0).then_some(()));
+    held.nodes.lockstep(&["cancel", "batch"]).ok();
+    let said = held.nodes.lockstep(&["collect", "batch"]).exits(1).stderr;
+    assert!(said.contains("an episode failed") && said.contains("m exited with 1"), "{said}");
+}
+
+#[test]
 fn a_base_runs_failure_goes_to_its_branches() {
     let branches = "[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
     let episode = format!(

@@ -300,12 +300,19 @@ impl Batch {
                 .or_else(|| self.running_queue()?.waiting_for.clone()),
         };
         match (&batch.ended_at, batch.search) {
-            (Some(_), None) => api::Batch { conclusion: Some(batch.conclude()), ..batch },
+            (Some(_), None) if batch.conclusion.is_none() => api::Batch { conclusion: Some(batch.conclude()), ..batch },
             _ => batch,
         }
     }
 
     pub fn end(&mut self, state: BatchState, date_s: u64) {
+        // A cancel has dropped an episode that had failed, and waited to run again for its files.
+        let is_own = self.record.search.is_none() && self.record.cancelled_by != Some(api::Canceller::Supersede);
+        let losses = self.queue.iter().filter(|_| is_own).flat_map(|queue| queue.losses.values().flatten());
+        if let Some(failure) = losses.filter_map(|loss| loss.failure.as_ref()).next() {
+            let why = "an episode failed, its files were lost, and the batch was cancelled before it could run again";
+            self.record.conclusion = Some(api::BatchResult::Failed.because(format_args!("{why}: {}", failure.reason)));
+        }
         (self.queue, self.record.state, self.record.ended_at_s) = (None, state, Some(date_s));
         self.record.sweeps.keep_flawed(MAX_UNTESTED);
         self.record.skips.iter_mut().for_each(|skips| skips.keep_flawed(MAX_UNTESTED));
