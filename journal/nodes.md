@@ -19,7 +19,7 @@ ended, and that whatever aims at a pod asks the pod's node.
 
 - A fault for a pod's packets runs `ctr` twice more for the pod, and twice for each peer.
 - A pod whose sandbox is not running, or has such a peer, makes the fault miss.
-- A first boot lists the volumes and applies its rules once more. A later boot runs `ctr` once more.
+- A first boot lists the volumes, applies its rules once more, and runs `ctr` once for each image that it pins. A later boot runs `ctr` once more.
 - A suite with `urls` needs their servers at each run.
 - A new layer with a binary file that is no program boots the cluster again. So does any such layer on a machine with an
   empty cache, even if the farm has kept a boot.

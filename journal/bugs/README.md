@@ -866,6 +866,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 |---|---|---|---|---|
 | [each-runs-another-parameter-than-its-explicit-id-and-passes](each-runs-another-parameter-than-its-explicit-id-and-passes.md) | `--each` ran another parameter than its explicit id, and passed | kubernetes | false pass | fixed |
 | [crashed-node-keeps-a-deleted-network-policy](crashed-node-keeps-a-deleted-network-policy.md) | A crashed node kept a deleted network policy | kubernetes | wrong answer | fixed |
+| [disk-pressure-deletes-the-clusters-own-images](disk-pressure-deletes-the-clusters-own-images.md) | Disk pressure deleted the cluster's own images | kubernetes | wrong answer | fixed |
 | [guaranteed-pod-makes-the-node-kill-its-own-init](guaranteed-pod-makes-the-node-kill-its-own-init.md) | A Guaranteed pod made the node kill its own init | kubernetes | wrong answer | fixed |
 | [kept-boot-is-older-than-a-certificate-in-an-image](kept-boot-is-older-than-a-certificate-in-an-image.md) | A kept boot was older than a certificate in a pod's image | kubernetes | wrong answer | fixed |
 | [killed-build-takes-an-images-name](killed-build-takes-an-images-name.md) | A kill during a build took the name off the user's image | kubernetes | loss | fixed |
@@ -928,6 +929,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [kubeadm-cannot-promote-a-learner](kubeadm-cannot-promote-a-learner.md) | A second control plane could not join over a slower network | kubernetes | wrong answer | fixed in the example |
 | [node-labels-patch-removes-the-zone-label](node-labels-patch-removes-the-zone-label.md) | A patch of `node-labels` removed the zone's label | kubernetes | wrong answer | fixed |
 | [one-skipped-test-fails-a-suite-that-has-faults](one-skipped-test-fails-a-suite-that-has-faults.md) | One skipped test failed a suite that had faults | kubernetes | wrong answer | fixed |
+| [upgrade-of-one-of-three-control-planes-returns-early](upgrade-of-one-of-three-control-planes-returns-early.md) | An upgrade of one of three control planes returned early | kubernetes | wrong answer | fixed |
 | [upgrade-returns-before-the-control-plane-restarts](upgrade-returns-before-the-control-plane-restarts.md) | An upgrade returned just before the control plane restarted | kubernetes | wrong answer | fixed |
 | [power-loss-in-an-upgrade-ends-the-control-plane](power-loss-in-an-upgrade-ends-the-control-plane.md) | A power loss in an upgrade ended the control plane for good | kubernetes | wrong answer | fixed |
 | [pull-of-a-built-image-is-pretended](pull-of-a-built-image-is-pretended.md) | `docker pull` of an image that the episode builds was pretended | kubernetes | wrong answer | fixed |

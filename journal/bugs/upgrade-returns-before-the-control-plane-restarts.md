@@ -5,4 +5,4 @@
 - **Cause:** `/lockstep/upgrade` killed the kubelet and returned. In all the runs that we read, the kubelet of 1.34 then started new copies of the static pods, which found their ports in use until the old ones had stopped.
   We infer that it gives them other ids than 1.33 does. A run passed if its few requests missed the outage.
 - **Fix:** On a control plane, the command waits until the API server has been ready for 15 s. The test is unchanged.
-- **Limit:** With several control planes, the check goes through their balancer. So it shows that the cluster answers, and not that this node's API server does.
+- **Limit:** With several control planes, the check went through their balancer, which was [another bug](upgrade-of-one-of-three-control-planes-returns-early.md).

@@ -58,6 +58,14 @@ read-only)
     fault 'disk = { member = "kind-worker" }'
     soon kubectl exec db-0 -- true
     ;;
+pressure)
+    # The kubelet spares images for two minutes. It deletes them before it evicts a pod.
+    sleep 100
+    fault 'disk = { member = "kind-worker", full = true }'
+    soon eval 'kubectl get events | grep Evicted'
+    fault 'disk = { member = "kind-worker" }'
+    on ctr --namespace k8s.io images list --quiet | grep /coredns:
+    ;;
 plain)
     [ "$(kubectl exec db-0 -- sh -c 'ulimit -n')" = 1048576 ]
     containerd=$(on busybox pidof containerd)

@@ -77,7 +77,16 @@ pub async fn add_snapshot(layers: &[&str], fill: impl FnOnce(&Path) -> io::Resul
 
 /// Imports all of these images but their layers, which must have snapshots.
 pub async fn add_images(names: &[&str], layers: &[&str]) -> Result<()> {
-    ctr(&["images", "import", "-"], &archive(names, layers)?).await.map(drop)
+    ctr(&["images", "import", "-"], &archive(names, layers)?).await?;
+    for name in names {
+        pin(name).await?;
+    }
+    Ok(())
+}
+
+/// Under disk pressure the kubelet deletes every other image that is not in use, and no registry has this one.
+async fn pin(name: &str) -> Result<()> {
+    ctr(&["images", "label", name, "io.cri-containerd.pinned=pinned"], b"").await.map(drop)
 }
 
 impl Release {
@@ -125,6 +134,7 @@ impl Release {
             own.retain(|it| *it != name);
             let import = ctr(&["images", "import", "--index-name", name, &system_image_path(part)], b"").await;
             import.with_context(|| format!("cannot import {given}"))?;
+            pin(name).await?;
         }
         let layer = self.layer();
         add_snapshot(&[&layer], |folder| fs::remove_dir(folder).and_then(|()| symlink(SYSTEM_LAYER, folder))).await?;
