@@ -4,6 +4,7 @@ use crate::outside;
 use std::{
     collections::HashSet,
     ffi::OsStr,
+    fs,
     io::{self, Seek, Write},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
@@ -17,6 +18,13 @@ const SUBMODULE_MODE: &[u8] = b"160000";
 /// Whether a checkout begins here.
 pub fn is_top(folder: &Path) -> bool {
     folder.join(FOLDER).is_file() || folder.join(FOLDER).join("objects").exists()
+}
+
+/// The same, unless its `.git` is a file that names a repository which is not there.
+pub fn has_repository(folder: &Path) -> bool {
+    let is_there =
+        |text: String| text.strip_prefix("gitdir: ").is_some_and(|path| folder.join(path.trim_end()).exists());
+    is_top(folder) && fs::read_to_string(folder.join(FOLDER)).map_or(true, is_there)
 }
 
 /// Gives the names that it prints. With `input`, it may exit with 1 to say that it has none.

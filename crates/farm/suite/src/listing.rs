@@ -77,16 +77,17 @@ impl Lister<'_> {
     }
 
     /// A copy of a checkout may have lost its `.git`, and kept the secrets that its `.gitignore` names.
+    /// The repositories of its submodules were in that `.git` too.
     fn add_plain(&mut self, top: &Path, heeds_git: bool) -> io::Result<()> {
         let (mut walk, left_out) = (ignore::WalkBuilder::new(top), self.left_out.clone());
         walk.standard_filters(heeds_git).hidden(false).ignore(false).require_git(false).parents(false);
         walk.filter_entry(move |entry| {
-            let is_gits = || entry.file_name() == git::FOLDER || entry.path().parent().is_some_and(git::is_top);
+            let is_gits = || entry.file_name() == git::FOLDER || entry.path().parent().is_some_and(git::has_repository);
             !(left_out.contains(entry.path()) || heeds_git && is_gits())
         });
         for entry in walk.build() {
             let path = entry.map_err(io::Error::other)?.into_path();
-            if self.add(path.clone())? && heeds_git && git::is_top(&path) {
+            if self.add(path.clone())? && heeds_git && git::has_repository(&path) {
                 self.add_other_checkout(&path)?;
             }
         }

@@ -234,6 +234,16 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_of_a_checkout_keeps_the_files_of_its_submodules() {
+        let project = Project(tempfile::tempdir().unwrap());
+        project.write("lib/.git", "gitdir: ../.git/modules/lib\n");
+        project.write("lib/.gitignore", "key");
+        ["lib/test", "lib/key"].iter().for_each(|name| project.write(name, ""));
+        let copy = project.stage(true);
+        assert_eq!(["lib/test", "lib/key", "lib/.git"].map(|name| copy.join(name).exists()), [true, false, false]);
+    }
+
+    #[test]
     fn only_what_may_hold_a_certificate_keeps_its_time() {
         let project = Project(tempfile::tempdir().unwrap());
         let files: [(_, &[u8]); 4] = [
