@@ -931,6 +931,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [node-labels-patch-removes-the-zone-label](node-labels-patch-removes-the-zone-label.md) | A patch of `node-labels` removed the zone's label | kubernetes | wrong answer | fixed |
 | [one-skipped-test-fails-a-suite-that-has-faults](one-skipped-test-fails-a-suite-that-has-faults.md) | One skipped test failed a suite that had faults | kubernetes | wrong answer | fixed |
 | [upgrade-of-one-of-three-control-planes-returns-early](upgrade-of-one-of-three-control-planes-returns-early.md) | An upgrade of one of three control planes returned early | kubernetes | wrong answer | fixed |
+| [suite-of-expected-failures-counts-as-skipped](suite-of-expected-failures-counts-as-skipped.md) | A whole suite of expected failures counted as skipped | kubernetes | wrong answer | fixed |
 | [upgrade-returns-before-the-control-plane-restarts](upgrade-returns-before-the-control-plane-restarts.md) | An upgrade returned just before the control plane restarted | kubernetes | wrong answer | fixed |
 | [power-loss-in-an-upgrade-ends-the-control-plane](power-loss-in-an-upgrade-ends-the-control-plane.md) | A power loss in an upgrade ended the control plane for good | kubernetes | wrong answer | fixed |
 | [pull-of-a-built-image-is-pretended](pull-of-a-built-image-is-pretended.md) | `docker pull` of an image that the episode builds was pretended | kubernetes | wrong answer | fixed |

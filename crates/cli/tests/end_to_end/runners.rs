@@ -160,6 +160,14 @@ fn pytest_and_cargo_do_not_pass_a_suite_of_skips_either() {
 }
 
 #[test]
+fn a_whole_suite_of_expected_failures_has_run() {
+    let module = "import pytest\n@pytest.mark.xfail(strict=True)\ndef test_known(): assert False";
+    let mut scratch = Scratch::project("", &[("test_a.py", module)]);
+    scratch.use_own_pytest();
+    scratch.test(&["--", "python", "-m", "pytest"]).exits(0);
+}
+
+#[test]
 fn cargo_targets_with_one_source_each_have_their_tests() {
     let manifest = "package = { name = 'kv', edition = '2024', autotests = false }
         test = [{ name = 'disk', path = 'store.rs' }, { name = 'memory', path = 'store.rs' }]\n[workspace]";

@@ -49,7 +49,7 @@ def described(value: object, depth: int) -> str:
     else:
         try:
             parts = [described(object.__getattribute__(value, "__dict__"), depth - 1)]
-        except AttributeError:
+        except Exception:  # A proxy's `__dict__` may raise anything.
             parts = []
     return f"{kind.__qualname__}({','.join(parts)})"
 

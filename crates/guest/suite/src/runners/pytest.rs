@@ -48,7 +48,8 @@ fn with_junit(program: &Program) -> Command {
 /// A wrapper may run pytest several times, and the report is only that of the last.
 pub fn run_whole(program: &Program) -> Result<Ended> {
     let is_all_skipped = || {
-        let text = fs::read_to_string(junit_file()).ok()?;
+        // It counts an expected failure as skipped, though that has run.
+        let text = fs::read_to_string(junit_file()).ok().filter(|it| !it.contains(r#"type="pytest.xfail""#))?;
         let mut reader = Reader::from_str(&text);
         let suite = std::iter::from_fn(|| reader.read_event().ok().filter(|it| *it != Event::Eof)).find_map(|it| {
             if let Event::Start(tag) = it { Some(tag).filter(|it| it.name().0 == b"testsuite") } else { None }
