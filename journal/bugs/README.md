@@ -891,7 +891,6 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [power-loss-damages-a-never-pulled-image-for-good](power-loss-damages-a-never-pulled-image-for-good.md) | A power loss damaged a never-pulled image for good | kubernetes | loss | fixed |
 | [power-loss-in-a-pull-leaves-an-image-that-cannot-be-pulled](power-loss-in-a-pull-leaves-an-image-that-cannot-be-pulled.md) | A power loss in a pull left an image that could not be pulled | kubernetes | wrong answer | fixed |
 | [kind-create-accepts-a-mounted-file-that-the-suite-has-changed](kind-create-accepts-a-mounted-file-that-the-suite-has-changed.md) | `kind create` accepted a mounted file that the suite had changed | kubernetes | false pass | fixed |
-| [only-failed-runs-another-parameter-and-finds-no-failure](only-failed-runs-another-parameter-and-finds-no-failure.md) | `--only-failed` ran another parameter, and found no failure | kubernetes | false pass | fixed |
 | [refused-docker-build-with-a-flag-in-front-passes](refused-docker-build-with-a-flag-in-front-passes.md) | A refused `docker build` with a flag in front passed | kubernetes | false pass | fixed |
 | [tracked-tests-vanish-when-git-refuses-the-checkout](tracked-tests-vanish-when-git-refuses-the-checkout.md) | Tracked tests vanished when git refused the checkout | kubernetes | false pass | fixed |
 | [a-listing-lost-a-module-or-a-package](a-listing-lost-a-module-or-a-package.md) | A listing lost a module or a package | kubernetes | false pass | fixed |
