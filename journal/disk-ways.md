@@ -24,7 +24,7 @@ A failed flush hands its pages on to a later one that has them too.
 | draw the failure when the flush begins | A stall that gives way to `fail` would spare the flushes that it held. Rejected on paper. |
 | hold it | Built. |
 
-On a shared volume, which has no disk, a write during a path's slow flush still counts as flushed.
+A shared volume has no disk, but had the same mistake in its record of what is not flushed. What changes during a path's slow flush now stays in that record.
 
 ## A stall
 

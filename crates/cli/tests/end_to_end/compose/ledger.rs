@@ -377,6 +377,16 @@ fn a_folder_that_is_unmounted_beneath_a_spared_one_is_not_spared() {
 }
 
 #[test]
+fn a_slow_flush_of_a_shared_volume_covers_no_later_change() {
+    let slow = "{at = '1s', disk = {member = 'db', path = '/v', flush = '300ms'}}";
+    let episode = format!("duration = '6s'\nfault = [{slow}, {{at = '5s', restart = 'db'}}]");
+    for (later, outcome) in [("true", "pass"), ("echo 1<> /v/x", "incomplete"), ("mkdir /v/d", "incomplete")] {
+        let script = format!("sleep 2; (sleep 0.1; {later}) & dd if=/dev/zero of=/v/x count=1 conv=fsync");
+        sharing(&script).ends(&episode, outcome, if outcome == "pass" { "" } else { "not flushed to a shared volume" });
+    }
+}
+
+#[test]
 fn a_synchronous_write_to_a_shared_volume_flushes_only_itself() {
     for (first, outcome, words) in [("oflag=dsync", "pass", ""), ("", "incomplete", "not flushed to a shared volume")] {
         let dd = "/dd if=/dev/zero of=/v/x bs=4096 count=1 conv=notrunc";

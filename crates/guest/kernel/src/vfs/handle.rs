@@ -109,10 +109,12 @@ impl Handle {
         let path = self.path.as_last_seen();
         path_faults::require_writable(path)?;
         if !self.inode().volume.is_disk() {
-            let fails = path_faults::await_flush(path)?;
-            if self.inode().volume.is_shared() {
-                shared::note_flush(self.inode(), range, metadata);
-            }
+            let wait = || path_faults::await_flush(path);
+            let fails = if self.inode().volume.is_shared() {
+                shared::flush(self.inode(), range, metadata, wait)
+            } else {
+                wait()
+            }?;
             return if fails { Err(Errno::EIO) } else { Ok(()) };
         }
         let flushed = durability::flush(path, range, metadata);

@@ -21,7 +21,7 @@ pub use filling::offer;
 pub use guard::Guarded;
 pub use lease::{hear, settle_all};
 pub use mapped::{allow_stores, prepare_link, prepare_move};
-pub use unflushed::{note_flush, note_flush_of_all, note_reshaped, note_write, take_unflushed};
+pub use unflushed::{flush, note_flush_of_all, note_reshaped, note_write, take_unflushed};
 pub use uses::{Uses, note_uses};
 
 use super::{

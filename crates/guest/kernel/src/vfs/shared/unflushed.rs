@@ -69,18 +69,32 @@ pub(super) fn note_name(folder: &Inode) {
 }
 
 /// As on ext4, it makes all names durable too if it needs the journal. A file stays at risk unless the range has all its pages.
-pub fn note_flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) {
+/// So does whatever changes while it waits.
+pub fn flush<T>(
+    inode: &Rc<Inode>,
+    range: &Range<u64>,
+    metadata: Metadata,
+    wait: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let entry = || FILES.borrow().get(&Rc::as_ptr(inode).addr()).cloned();
+    let durable_ns = || entry().map(|(_, durable_ns)| durable_ns);
+    let (data_ns, names_ns) = (durable_ns(), NAMES_NS.get());
+    let outcome = wait()?;
     note_request(inode, DiskRequest::Flush);
-    let is_dirty = || FILES.borrow().get(&Rc::as_ptr(inode).addr()).is_some_and(is_at_risk);
-    if inode.regular().is_none() || RESHAPED.borrow().contains(&inode.number) || metadata == Metadata::All && is_dirty()
-    {
+    let is_dirty = || entry().as_ref().is_some_and(is_at_risk);
+    let commits = inode.regular().is_none()
+        || RESHAPED.borrow().contains(&inode.number)
+        || metadata == Metadata::All && is_dirty();
+    if commits && NAMES_NS.get() == names_ns {
         NAMES_NS.take();
         RESHAPED.take();
     }
     let pages = pages_around(range);
-    if !is_mapped(inode) && pages.start == 0 && inode.regular().is_none_or(|file| file.size() <= pages.end) {
+    let has_all = pages.start == 0 && inode.regular().is_none_or(|file| file.size() <= pages.end);
+    if has_all && !is_mapped(inode) && durable_ns() == data_ns {
         FILES.borrow_mut().remove(&Rc::as_ptr(inode).addr());
     }
+    Ok(outcome)
 }
 
 /// For `sync` and `syncfs`.
