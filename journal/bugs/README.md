@@ -247,6 +247,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [replica-that-never-catches-up-passes-as-eventually-consistent](replica-that-never-catches-up-passes-as-eventually-consistent.md) | A replica that never caught up passed as eventually consistent | assertions | false pass | fixed |
 | [go-history-takes-different-binary-values-for-one](go-history-takes-different-binary-values-for-one.md) | Go's library took different binary values for one | assertions | false pass | fixed |
 | [history-with-no-model-goes-unchecked](history-with-no-model-goes-unchecked.md) | A history with no model went unchecked | assertions | false pass | fixed |
+| [bank-that-drops-every-transfer-passes](bank-that-drops-every-transfer-passes.md) | A bank that dropped every transfer passed | assertions | false pass | fixed |
 | [broken-history-within-bound-is-undecided](broken-history-within-bound-is-undecided.md) | A broken history within the stated bound was `incomplete` | assertions | wrong answer | fixed |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | assertions | wrong answer | fixed |
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | assertions | wrong answer | fixed |

@@ -71,8 +71,9 @@ impl Checker for Bank {
         let transfers = || done().filter(|(_, it)| it.is_write);
         transfers().for_each(|(id, _)| proof.write(0, id, 1));
         let began = transfers().next().map_or(NEVER, |(_, it)| it.call);
-        // Balances that stay as they were before all transfers add up in a store that drops them all.
-        let is_frozen = !self.has_changed && self.first_state.as_ref().is_some_and(|it| operations[it.0].end < began);
+        // Balances that never change, though a transfer followed a read, add up in a store that drops all transfers.
+        let is_followed = |read: Id| transfers().any(|(_, it)| operations[read].end < it.call);
+        let is_frozen = !self.has_changed && self.first_state.as_ref().is_some_and(|it| is_followed(it.0));
         let later = self.reads_with_balances.iter().filter(|id| !is_frozen && operations[**id].end > began);
         later.for_each(|id| proof.read(0, *id, 1));
         // One read alone agrees with itself, whatever the transfers before it did.

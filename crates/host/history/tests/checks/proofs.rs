@@ -66,6 +66,7 @@ fn each_key_is_read_back_by_a_read_that_shows_what_it_held() {
         (ListAppend, Serializable, "txn [[:append x 1] [:r x [1]]]", "saw an append"),
         (RwRegister, ReadUncommitted, "txn [[:w x 1] [:w x 2]]; txn [[:r x 1]]; txn [[:r x 1]]", "pass"),
         (Bank, SnapshotIsolation, "transfer {}; read {}; read {}", "after a transfer"),
+        (Bank, SnapshotIsolation, "transfer {}; read {0 5 1 5}; transfer {}; read {0 5 1 5}", "after a transfer"),
         (Bank, SnapshotIsolation, "read {0 5 1 5}; transfer {}; read {0 5 1 5}", "after a transfer"),
     ] {
         let found = cause_with(&serial(operations), settings(model, level), every_state_of_a_fault()[0]);
