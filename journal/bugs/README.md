@@ -86,6 +86,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [stop-during-a-shutdown-never-gets-its-cont](stop-during-a-shutdown-never-gets-its-cont.md) | A `STOP` during a shutdown never got its `CONT` | verdicts | wrong answer | fixed |
 | [action-that-stops-its-server-never-counts](action-that-stops-its-server-never-counts.md) | An action that stopped its server never counted | verdicts | wrong answer | fixed |
 | [loop-under-the-tests-load-passes](loop-under-the-tests-load-passes.md) | A crash loop that needed the tests' requests passed | verdicts | false pass | fixed |
 | [aimed-fault-that-meets-no-request-counts-as-tried](aimed-fault-that-meets-no-request-counts-as-tried.md) | A sweep passed though one kind of its aimed faults had never acted | verdicts | false pass | fixed |

@@ -230,3 +230,32 @@ fn a_sweep_with_a_pick_is_no_pass_if_a_process_or_a_protocol_never_acted() {
         assert!(ran.stderr.contains(&format!("no random `{why}")), "{}", ran.stderr);
     }
 }
+
+#[test]
+fn a_stop_that_began_during_a_shutdown_outlasts_its_reboot_and_gets_its_end() {
+    let episode = r#"
+        fault = [
+            { at = "8s", shutdown = "db", lasting = "3s" },
+            { at = "9s", signal = { member = "db", process = "sh", signal = "STOP" }, lasting = "8s" },
+        ]
+        [[member]]
+        name = "db"
+        command = ["sh", "-c", "trap 'sleep 6; echo saved; exit 0' TERM; while :; do sleep 1; done"]
+    "#;
+    let scratch = Scratch::new();
+    scratch.run(&format!("{episode}{}", verdict_member("driver", &["sleep", "120"])), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "db"), "saved\n");
+}
+
+#[test]
+fn no_sweep_spoils_a_written_kill_whichever_of_them_is_aimed() {
+    for (who, pick) in [("leader", ""), ("db0", "pick = ['leader']")] {
+        let (scratch, client) = (Scratch::new(), verdict_member("client", &["sleep", "100"]));
+        let fault = format!("fault = [{{ at = '15s', kill = '{who}', lasting = '5s' }}]");
+        let ran = scratch.run(&format!("{fault}{DB}{client}[[sweep]]\ncount = 20\n{pick}"), &["--json"]);
+        let reports =
+            Vec::from_iter(ran.stdout.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()));
+        let count = |outcome: &str| reports.iter().filter(|report| report["outcome"] == outcome).count();
+        assert!(count("pass") > 0 && count("pass") + count("untried") == 20, "{}", ran.stdout);
+    }
+}

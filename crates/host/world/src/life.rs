@@ -213,7 +213,10 @@ impl Life {
             Action::Crash { .. } if self.command == Command::Held => false,
             _ => self.is_powered(now_ns) || action.powers_on() || matches!(action, Action::Kill { .. }),
         };
-        let ended = self.end_stops(|stop| reaches_it && action.ends(&stop.action) && !stop.is_like(action));
+        // Only the start of a shutdown signals its processes.
+        let sends_nothing = matches!(action, Action::Shutdown(_)) && self.shutdown().is_some();
+        let is_reached = |stop: &Stop| reaches_it && !(sends_nothing && matches!(stop.action, Action::Signal(_)));
+        let ended = self.end_stops(|stop| is_reached(stop) && action.ends(&stop.action) && !stop.is_like(action));
         if let Some(same) = self.stops.iter_mut().find(|stop| stop.is_like(action)) {
             same.authors.insert(by);
             same.keys.extend(key);
