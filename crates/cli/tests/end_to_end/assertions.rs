@@ -344,7 +344,7 @@ sys.setprofile(interrupt)";
     for (operations, outcome) in [
         (format!("{}; {}; h.read('x', lambda: 2**70)", write("2**70"), write("2**70 + 1")), "fail"),
         (format!("{}; h.read('x', lambda: 1)", write("1.0")), "pass"),
-        (write("'x' * (17 << 20)"), "incomplete"),
+        (write("'x' * (17 << 20)") + "; h.write('y', 1, int); h.read('y', lambda: 1)", "incomplete"),
         (overtaken.to_owned(), "pass"),
     ] {
         let scratch = Scratch::new();
