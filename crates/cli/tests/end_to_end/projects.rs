@@ -238,6 +238,18 @@ fn an_editable_package_has_its_generated_modules_and_names_its_other_ignored_one
     assert_eq!(scratch.stdout("e", "test") + &scratch.shell("grep -rl hunter2 out || :"), "fast\n");
 }
 
+#[test]
+fn an_environment_has_the_data_that_its_packages_installed_and_no_other_file_there() {
+    let mut scratch = Scratch::with_test("");
+    scratch.shell("/usr/bin/python3 -m venv --without-pip venv; cd venv/lib/*/site-packages; mkdir shop-1.dist-info");
+    scratch.shell("echo ../../../shop/rates,, > $(echo venv/lib/*/site-packages/shop-1.dist-info)/RECORD");
+    scratch.write("venv/shop/rates", "7").write("venv/shop/keys", "hunter2").write("project/README", "");
+    scratch.set_path(&["venv/bin", "/usr/bin", "/bin"]);
+    let script = "import os, sys; print(*os.listdir(sys.prefix + '/shop'), open(sys.prefix + '/shop/rates').read())";
+    scratch.test_project(&["--", "python3", "-c", script]).exits(0);
+    assert_eq!(scratch.stdout("e", "test"), "rates 7\n");
+}
+
 /// uv is not among CI's packages. This one has a lock of version 2, and notes the flags of each run.
 #[test]
 fn uv_prepares_the_environment_as_the_command_asks() {

@@ -32,6 +32,8 @@ fn ask(folder: &Path, arguments: &[&str], input: Option<&[u8]>) -> io::Result<Ve
     // With that setting, a repository could have a command run.
     let mut git = outside::command("git".as_ref(), folder, &["-c", "core.fsmonitor="]);
     PLACES.iter().fold(&mut git, |git, name| git.env_remove(name)).env("GIT_DISCOVERY_ACROSS_FILESYSTEM", "1");
+    // Editors set it, and `check-ignore` refuses to run with it.
+    git.env_remove("GIT_LITERAL_PATHSPECS");
     if let Some(input) = input {
         let mut file = tempfile::tempfile()?;
         file.write_all(input).and_then(|()| file.rewind())?;

@@ -99,7 +99,11 @@ impl Toolchain<'_> {
         let mut projects = Vec::from_iter(imports.iter().chain(&editable).filter(is_outside));
         projects.retain(|project| !self.has(project));
         for root in [&prefix].into_iter().chain(&homes).unique().filter(is_outside) {
-            let parts = self.parts_of_environment(root).unwrap_or_else(|| {
+            // A package may install its data anywhere in an environment.
+            let data = imports.iter().flat_map(|folder| installed_beside(folder));
+            let data = data.filter_map(|path| Some(path.strip_prefix(root).ok()?.to_owned()));
+            let parts = self.parts_of_environment(root).map(|parts| parts.into_iter().chain(data).collect());
+            let parts = parts.unwrap_or_else(|| {
                 // A home that is another name for the installation has the same parts.
                 let same =
                     [&prefix].into_iter().chain(&homes).filter(|it| it.canonicalize().ok() == root.canonicalize().ok());
