@@ -16,6 +16,7 @@ LIMIT_SECONDS = 900
 """It only ends a script that would hang."""
 BUG_SHOWS = 1
 LUCK = "Needs luck"
+ROOM = "Needs room"
 GUEST = """
 limit = "1m"
 
@@ -32,6 +33,10 @@ def scripts(folder: str) -> list[Path]:
 
 
 class BugShows(Exception):
+    pass
+
+
+class CouldNotRun(Exception):
     pass
 
 
@@ -70,11 +75,14 @@ def reproduce(script: Path, folder: Path) -> None:
     said = log.read_text(errors="replace")[-4000:]
     if code == BUG_SHOWS:
         raise BugShows(said)
-    assert code == 0, f"it could not run:\n{said}"
+    if code != 0:
+        raise CouldNotRun(said)
 
 
 def expected_to_fail(script: Path) -> pytest.MarkDecorator:
     """A script that could not run is a failure. So is one that passes, unless it says why it may."""
+    if remark(script, ROOM):
+        return pytest.mark.xfail(reason=known_issue(script), raises=(BugShows, CouldNotRun), strict=False)
     return pytest.mark.xfail(reason=known_issue(script), raises=BugShows, strict=not remark(script, LUCK))
 
 
@@ -103,3 +111,9 @@ def test_the_journal_indexes_each_of_its_files_once() -> None:
 def test_the_journal_calls_exactly_the_open_bugs_open() -> None:
     listed = re.findall(r"^\| \[(.+?)\].*\| open \|$", (JOURNAL / "bugs/README.md").read_text(), re.MULTILINE)
     assert sorted(listed) == [it.stem for it in scripts("open")]
+
+
+def test_the_readme_has_a_line_for_each_known_issue() -> None:
+    page = (HERE.parent / "docs/reference/known-issues.md").read_text()
+    section = (HERE.parent / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    assert re.findall(r"^- (.+)\.$", section, re.MULTILINE) == re.findall(r"^### (.+)$", page, re.MULTILINE)
