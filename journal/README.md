@@ -355,6 +355,7 @@ These notes record runs and trials, and decide little. Their figures are of thei
 
 ### Checks of correctness
 
+- [What testers found beside the fixes of losses, false passes and leaks](testing-the-first-fixes.md). Three testers found 29 bugs in 38a5cfa4, and others then found regressions in the fixes.
 - [The same episodes on Linux and in Lockstep](comparison-with-linux.md). Where verdicts differed, and where they agreed.
 - [Guests' TCP and calls, measured against Linux](measured-against-linux.md). TCP transfers and the Linux Test Project.
 - [Counting wrong verdicts](counting-verdicts.md). Hundreds of thousands of episodes with known answers.

@@ -77,10 +77,50 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [revocation-in-a-copied-store-revokes-the-real-farms-token](revocation-in-a-copied-store-revokes-the-real-farms-token.md) | A revocation in a copied store revokes the real farm's token | security | wrong answer | open |
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | time | wrong answer | open |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` was the same in every branch (narrowed) | assertions | wrong answer | open |
+| [local-load-balancer-is-unreachable-from-the-test](local-load-balancer-is-unreachable-from-the-test.md) | The test cannot reach a load balancer with local traffic | kubernetes | wrong answer | open |
+| [fork-of-a-large-cluster-kills-a-held-command](fork-of-a-large-cluster-kills-a-held-command.md) | A long fork ends a `hold` | streams | wrong answer | open |
+| [hold-kills-its-command-when-the-leader-dies](hold-kills-its-command-when-the-leader-dies.md) | `hold` can end when the leader dies | streams | wrong answer | open |
+| [quiet-exec-is-cut-behind-an-ingress](quiet-exec-is-cut-behind-an-ingress.md) | A quiet `exec` is cut behind a proxy | streams | wrong answer | open |
+| [spread-cluster-with-a-slow-part-cannot-be-forked](spread-cluster-with-a-slow-part-cannot-be-forked.md) | A spread cluster with a slow host cannot be forked | replays | wrong answer | open |
+| [arming-a-timer-slows-with-their-number](arming-a-timer-slows-with-their-number.md) | Arming a timer is slow in a member that has very many | time | wrong answer | open |
+| [drivers-fault-is-refused-in-a-large-cluster](drivers-fault-is-refused-in-a-large-cluster.md) | A driver's fault can be refused in a very large cluster | verdicts | wrong answer | open |
+| [logs-of-a-large-cluster-run-out-of-files](logs-of-a-large-cluster-run-out-of-files.md) | `logs` and `timeline` run out of open files | results | wrong answer | open |
+| [autoscaler-asks-for-a-core-an-episode-after-each-change-of-leader](autoscaler-asks-for-a-core-an-episode-after-each-change-of-leader.md) | A new leader asks the autoscaler for too many hosts | queue | wrong answer | open |
+| [autoscaler-is-told-zero-hosts-when-the-leader-is-not-scraped](autoscaler-is-told-zero-hosts-when-the-leader-is-not-scraped.md) | The autoscaler is told zero while no leader is scraped | queue | wrong answer | open |
+| [drained-ephemeral-host-comes-back-undrained](drained-ephemeral-host-comes-back-undrained.md) | A drained ephemeral host can come back undrained | moves | wrong answer | open |
+| [helm-chart-fails-ci-jobs-in-a-store-outage](helm-chart-fails-ci-jobs-in-a-store-outage.md) | With the Helm chart, an outage of the store fails CI jobs | store | wrong answer | open |
+| [new-leader-lists-clusters-as-starting-at-zero](new-leader-lists-clusters-as-starting-at-zero.md) | A new leader lists clusters as starting | leaders | wrong answer | open |
+| [brief-shared-mappings-make-a-kill-incomplete](brief-shared-mappings-make-a-kill-incomplete.md) | Many brief shared mappings make a kill for memory `incomplete` | memory | wrong answer | open |
+| [bystanders-freeze-while-a-victim-waits-for-the-disk](bystanders-freeze-while-a-victim-waits-for-the-disk.md) | Processes freeze while one that was killed for memory waits for the disk | memory | wrong answer | open |
+| [idle-threads-are-killed-for-memory-on-a-small-disk](idle-threads-are-killed-for-memory-on-a-small-disk.md) | Thousands of idle threads are killed for memory | memory | wrong answer | open |
+| [timer-loses-most-ticks-under-threadsanitizer](timer-loses-most-ticks-under-threadsanitizer.md) | A timer loses most of its ticks under ThreadSanitizer | time | wrong answer | open |
+| [copy-of-hosts-keeps-a-lookup-fault-for-good](copy-of-hosts-keeps-a-lookup-fault-for-good.md) | A copy of `/etc/hosts` keeps a `lookup` fault for good | network | wrong answer | open |
+| [late-change-of-a-teams-share-undoes-a-later-one](late-change-of-a-teams-share-undoes-a-later-one.md) | A late change of a team's share can undo a later one | security | wrong answer | open |
+| [paused-host-turns-a-verdict-into-incomplete](paused-host-turns-a-verdict-into-incomplete.md) | A paused host uses up `real_limit` | hosts | wrong answer | open |
 | [balancer-leaves-a-new-connection-hanging](balancer-leaves-a-new-connection-hanging.md) | `kubectl exec` can hang after a control plane is lost | kubernetes | hang | open |
+| [lockstep-kubectl-asks-from-a-cut-off-control-plane](lockstep-kubectl-asks-from-a-cut-off-control-plane.md) | `lockstep kubectl` asks a control plane that is cut off | kubernetes | hang | open |
+| [check-of-a-busy-register-history-ignores-real-limit](check-of-a-busy-register-history-ignores-real-limit.md) | The check of a history cannot be stopped | assertions | hang | open |
+| [dead-first-name-server-cuts-the-farm-off](dead-first-name-server-cuts-the-farm-off.md) | A dead first name server cuts a machine off from the farm | leaders | hang | open |
+| [large-upload-never-ends-if-s3-completes-slowly](large-upload-never-ends-if-s3-completes-slowly.md) | A large upload never ends if S3 completes it slowly | store | hang | open |
+| [long-log-in-s3-can-never-be-listed-again](long-log-in-s3-can-never-be-listed-again.md) | A very long log in S3 stops the farm | store | hang | open |
+| [deleted-batches-uploads-keep-the-store-full-for-a-week](deleted-batches-uploads-keep-the-store-full-for-a-week.md) | Deleted batches' uploads keep a store full | store | hang | open |
+| [mutes-of-many-sweeps-make-hosts-lost](mutes-of-many-sweeps-make-hosts-lost.md) | Many `mute` patterns can stop an agent | queue | hang | open |
+| [controller-that-starts-before-its-mount-stays-down](controller-that-starts-before-its-mount-stays-down.md) | A controller that starts before its mount stays down | store | hang | open |
+| [restore-as-root-exits-0-and-stops-the-packaged-farm](restore-as-root-exits-0-and-stops-the-packaged-farm.md) | A restore as root stops a packaged farm | store | hang | open |
+| [workers-killed-behind-a-stalled-disk-fail-the-cluster](workers-killed-behind-a-stalled-disk-fail-the-cluster.md) | Workers that pile up behind a stalled disk fail the cluster | memory | hang | open |
 | [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | time | slow | open |
+| [checkpoints-need-more-open-files-than-documented](checkpoints-need-more-open-files-than-documented.md) | Checkpoints need more open files than the manual says | replays | slow | open |
+| [each-request-for-an-episode-parses-its-whole-batch](each-request-for-an-episode-parses-its-whole-batch.md) | Each request for an episode parses its whole batch | results | slow | open |
+| [guests-evidence-takes-gigabytes-in-the-agent](guests-evidence-takes-gigabytes-in-the-agent.md) | A member's evidence can take gigabytes in its agent | queue | slow | open |
+| [long-queue-boots-on-every-free-core](long-queue-boots-on-every-free-core.md) | A long queue boots far more often than it needs to | queue | slow | open |
+| [replay-of-a-long-soak-deletes-its-checkpoints](replay-of-a-long-soak-deletes-its-checkpoints.md) | A replay of a long soak deletes its checkpoints | replays | slow | open |
+| [mremap-crawls-beside-scattered-shared-memory](mremap-crawls-beside-scattered-shared-memory.md) | `mremap` is slow beside scattered shared memory | memory | slow | open |
+| [farm-from-up-takes-no-checkpoints](farm-from-up-takes-no-checkpoints.md) | A farm from plain `lockstep up` takes no checkpoints | replays | slow | open |
 | [start-of-a-saved-cluster-is-refused-once](start-of-a-saved-cluster-is-refused-once.md) | `start` of a saved cluster is refused once | moves | lesser | open |
 | [harmless-threads-traceback-makes-another-cause](harmless-threads-traceback-makes-another-cause.md) | A harmless thread's traceback makes another cause | causes | lesser | open |
+| [downloads-give-up-when-the-leader-hands-over](downloads-give-up-when-the-leader-hands-over.md) | Downloads give up when the leader changes | streams | lesser | open |
+| [envoy-ingress-cannot-reach-a-controller](envoy-ingress-cannot-reach-a-controller.md) | Some proxies cannot connect to a controller | security | lesser | open |
+| [sigterm-gives-143-for-commands-that-wait-for-a-cluster](sigterm-gives-143-for-commands-that-wait-for-a-cluster.md) | Some commands exit with 143 on `SIGTERM` | results | lesser | open |
 
 ## Verdicts and faults
 
