@@ -61,6 +61,12 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [short-race-never-shows](short-race-never-shows.md) | A short race never showed (narrowed) | time | false pass | open |
 | [short-task-beats-its-time-out](short-task-beats-its-time-out.md) | A task of a few milliseconds can beat a shorter time-out (narrowed) | time | false pass | open |
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | time | false pass | open |
+| [fault-after-a-workloads-last-read-passes-unread](fault-after-a-workloads-last-read-passes-unread.md) | A fault after a workload's final reads is not checked | assertions | false pass | open |
+| [stores-just-after-a-large-write-are-never-lost](stores-just-after-a-large-write-are-never-lost.md) | Stores to a mapped file just after a large write are never lost | disks | false pass | open |
+| [new-data-after-a-large-removal-saves-unflushed-renames](new-data-after-a-large-removal-saves-unflushed-renames.md) | New data after a large removal makes earlier renames safe | disks | false pass | open |
+| [stalled-disk-out-of-inodes-saves-renames](stalled-disk-out-of-inodes-saves-renames.md) | A stalled disk that runs out of inodes saves renames | disks | false pass | open |
+| [mapped-code-meets-no-disk-fault](mapped-code-meets-no-disk-fault.md) | Mapped code meets no fault of reads | disks | false pass | open |
+| [failure-after-output-that-fills-the-disk-is-lost](failure-after-output-that-fills-the-disk-is-lost.md) | A failure is lost if the run's output has filled the disk | queue | false pass | open |
 | [briefly-held-lock-looks-always-held](briefly-held-lock-looks-always-held.md) | A lock that was held briefly looked always held (narrowed) | time | wrong answer | open |
 | [errors-that-wrap-other-causes-are-one-in-tap](errors-that-wrap-other-causes-are-one-in-tap.md) | Errors that wrap other causes are one failure in Node.js's TAP | causes | wrong answer | open |
 | [exec-fails-if-its-daemon-shares-a-silent-filter](exec-fails-if-its-daemon-shares-a-silent-filter.md) | `exec` fails if its daemon shares a silent filter | streams | wrong answer | open |
@@ -97,6 +103,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [copy-of-hosts-keeps-a-lookup-fault-for-good](copy-of-hosts-keeps-a-lookup-fault-for-good.md) | A copy of `/etc/hosts` keeps a `lookup` fault for good | network | wrong answer | open |
 | [late-change-of-a-teams-share-undoes-a-later-one](late-change-of-a-teams-share-undoes-a-later-one.md) | A late change of a team's share can undo a later one | security | wrong answer | open |
 | [paused-host-turns-a-verdict-into-incomplete](paused-host-turns-a-verdict-into-incomplete.md) | A paused host uses up `real_limit` | hosts | wrong answer | open |
+| [cancelled-failure-that-waits-to-run-again-has-no-report](cancelled-failure-that-waits-to-run-again-has-no-report.md) | A failure in a cancelled batch can have no report | results | wrong answer | open |
 | [balancer-leaves-a-new-connection-hanging](balancer-leaves-a-new-connection-hanging.md) | `kubectl exec` can hang after a control plane is lost | kubernetes | hang | open |
 | [lockstep-kubectl-asks-from-a-cut-off-control-plane](lockstep-kubectl-asks-from-a-cut-off-control-plane.md) | `lockstep kubectl` asks a control plane that is cut off | kubernetes | hang | open |
 | [check-of-a-busy-register-history-ignores-real-limit](check-of-a-busy-register-history-ignores-real-limit.md) | The check of a history cannot be stopped | assertions | hang | open |
