@@ -397,6 +397,7 @@ When a change edits an existing test, a model that did not write the change rule
 - [Second readings of the work on speed and on new faults](second-readings-of-speed-and-faults.md)
 - [Second readings of the tests of stages](second-readings-of-stages.md)
 - [Second readings of the tests of suites](second-readings-of-suites.md)
+- [Second readings of the tests that changed with the families of bugs](second-readings-of-the-families.md)
 - [Second readings of the last fixes and of the rewording](second-readings-of-the-last-fixes.md)
 - [Second readings of the later testers' changes](second-readings-of-the-later-testers.md)
 - [Second readings of the loop's tests, and of three older changes](second-readings-of-the-loop.md)
