@@ -21,9 +21,18 @@ pub fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) ->
     let run = ["--map-user=1000", "--map-group=1000", BINARY, "run", "--fresh", "episode.toml", "--out", "out"];
     let mut command = scratch.other_command("unshare", &[&run[..], flags].concat());
     command.envs(saves.then(|| ("LOCKSTEP_SNAPSHOTS", scratch.path("snapshots"))));
-    Finished::of(command).ok();
+    let finished = Finished::of(command);
+    let all_passed = ["episode.a", "episode.b"].iter().all(|branch| {
+        assert!(scratch.path(&format!("out/{branch}")).exists(), "{}\n{}", finished.stdout, finished.stderr);
+        scratch.report(branch)["outcome"] == "pass"
+    });
+    finished.exits(i32::from(!all_passed));
     let digest = |branch| {
         let report = scratch.report(branch);
+        // An example that is cut short under faults may not have recorded enough to be judged.
+        let is_unjudged =
+            report["outcome"] == "incomplete" && report["reason"].as_str().unwrap().starts_with("the history ");
+        assert!(report["outcome"] == "pass" || is_unjudged, "{report:#}");
         assert_eq!(report["attempts"], 1, "{report:#}");
         report["digest"].as_str().unwrap().to_owned()
     };
