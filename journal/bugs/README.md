@@ -913,6 +913,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
+| [failing-suite-behind-setsid-passes](failing-suite-behind-setsid-passes.md) | A failing suite behind `setsid` passed | suites | false pass | fixed |
 | [each-runs-another-parameter-than-its-explicit-id-and-passes](each-runs-another-parameter-than-its-explicit-id-and-passes.md) | `--each` ran another parameter than its explicit id, and passed | kubernetes | false pass | fixed |
 | [virtual-environment-lacks-its-packages-data-files](virtual-environment-lacks-its-packages-data-files.md) | A virtual environment lacked its packages' data files | kubernetes | wrong answer | fixed |
 | [project-with-a-submodules-dead-git-file-is-refused](project-with-a-submodules-dead-git-file-is-refused.md) | A copy of a checkout was refused for its submodule's `.git` file | kubernetes | wrong answer | fixed |

@@ -1,12 +1,15 @@
 //! Running a suite's programs.
 
 use anyhow::{Context, Result, ensure};
-use lockstep_suite_plan::{JOB_VARIABLE, Program};
+use lockstep_suite_plan::{JOB_VARIABLE, PROGRAM, Program};
 use std::{
     io::{self, BufRead, BufReader, Write},
     os::unix::process::{CommandExt, ExitStatusExt},
-    process::{Command, ExitStatus, Stdio},
-    sync::mpsc::{self, RecvTimeoutError},
+    process::{Child, Command, ExitStatus, Stdio},
+    sync::{
+        LazyLock,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
     time::Duration,
 };
@@ -16,12 +19,20 @@ const LINGER: Duration = Duration::from_secs(1);
 /// With `-test.v=test2json`, Go puts the first before its own lines, and the others around and within those of errors.
 const GO_MARKS: [u8; 3] = [0x16, 0x0f, 0x0e];
 
+/// The leader of the suite's process group, which exits at once and is never waited for, so that the group stays.
+///
+/// A suite that signals its whole group thus hits only its own processes. It must not lead that group,
+/// since `setsid` would then run it in the background and exit with 0.
+static GROUP: LazyLock<Child> = LazyLock::new(|| {
+    let mut leader = Command::new(PROGRAM);
+    leader.arg0("leader").stderr(Stdio::null()).process_group(0).spawn().expect("this program runs from there")
+});
+
 /// The program with these arguments in place of its own.
 pub fn command<'a>(program: &Program, arguments: impl IntoIterator<Item = &'a str>) -> Command {
     let mut command = Command::new(&program.words[0]);
     command.args(arguments).current_dir(&program.folder).envs(&program.env).env_remove(JOB_VARIABLE);
-    // As in a shell, a suite that signals its whole group hits only its own processes.
-    command.process_group(0);
+    command.process_group(GROUP.id().cast_signed());
     command
 }
 
