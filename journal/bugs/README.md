@@ -915,6 +915,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 |---|---|---|---|---|
 | [failing-suite-behind-setsid-passes](failing-suite-behind-setsid-passes.md) | A failing suite behind `setsid` passed | suites | false pass | fixed |
 | [each-runs-another-parameter-than-its-explicit-id-and-passes](each-runs-another-parameter-than-its-explicit-id-and-passes.md) | `--each` ran another parameter than its explicit id, and passed | kubernetes | false pass | fixed |
+| [launcher-drops-variables-with-a-dot-or-dash](launcher-drops-variables-with-a-dot-or-dash.md) | A launcher dropped variables with a dot or a dash | suites | wrong answer | fixed |
 | [virtual-environment-lacks-its-packages-data-files](virtual-environment-lacks-its-packages-data-files.md) | A virtual environment lacked its packages' data files | kubernetes | wrong answer | fixed |
 | [project-with-a-submodules-dead-git-file-is-refused](project-with-a-submodules-dead-git-file-is-refused.md) | A copy of a checkout was refused for its submodule's `.git` file | kubernetes | wrong answer | fixed |
 | [crashed-node-keeps-a-deleted-network-policy](crashed-node-keeps-a-deleted-network-policy.md) | A crashed node kept a deleted network policy | kubernetes | wrong answer | fixed |

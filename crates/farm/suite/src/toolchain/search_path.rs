@@ -28,9 +28,11 @@ fn programs_in(folder: &Path) -> impl Iterator<Item = OsString> + use<> {
 }
 
 /// A link would hide from Python which virtual environment it is in.
+/// Unlike dash, Bash passes on variables such as `app.mode`, and with `-p` it reads no `BASH_ENV`.
 fn write_launcher(path: &Path, program: &Path) -> io::Result<()> {
     let mut file = File::create_new(path)?;
-    writeln!(file, "#!/bin/sh\nexec '{}' \"$@\"", program.display().to_string().replace('\'', r"'\''"))?;
+    let shell = if is_program(Path::new("/bin/bash")) { "/bin/bash -p" } else { "/bin/sh" };
+    writeln!(file, "#!{shell}\nexec '{}' \"$@\"", program.display().to_string().replace('\'', r"'\''"))?;
     file.set_permissions(PermissionsExt::from_mode(0o755))?;
     file.set_modified(fixed_time())
 }
