@@ -117,9 +117,19 @@ impl Toolchain<'_> {
         let workspaces = Vec::from_iter(self.folders_with("Cargo.toml").into_iter().filter(is_usable));
         if let Some((first, others)) = workspaces.split_first() {
             let own = self.own_folder("cargo")?;
-            let mut vendor = command(cargo, first, &["vendor"]);
-            others.iter().for_each(|folder| _ = vendor.arg("--sync").arg(folder.join("Cargo.toml")));
-            let config = ask(vendor.arg(own.join("crates")))?;
+            let vendor = |others: &[PathBuf]| {
+                let mut vendor = command(cargo, first, &["vendor"]);
+                others.iter().for_each(|folder| _ = vendor.arg("--sync").arg(folder.join("Cargo.toml")));
+                ask(vendor.arg(own.join("crates")))
+            };
+            // Cargo refuses to put one crate from two sources in one folder.
+            let config = match vendor(others) {
+                Err(error) if !others.is_empty() => {
+                    (self.supplier.tell)(&format!("The test gets only the crates of {}: {error}", first.display()));
+                    vendor(&[])?
+                }
+                config => config?,
+            };
             fix_times(&own).and_then(|()| self.send(&own))?;
             let config = self.supplier.copies.file(config.as_bytes(), 0o644)?;
             give(self.member, Path::new(CARGO_HOME).join("config.toml"), config)?;
