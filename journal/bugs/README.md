@@ -998,6 +998,7 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [wiped-control-plane-and-balancer-make-a-second-cluster](wiped-control-plane-and-balancer-make-a-second-cluster.md) | A wiped control plane and balancer made a second cluster | kubernetes | wrong answer | fixed |
 | [wiped-control-plane-makes-a-second-cluster](wiped-control-plane-makes-a-second-cluster.md) | A wiped control plane made a second cluster while the late ones were cut off | kubernetes | wrong answer | fixed |
 | [each-file-asked-python-where-it-lives](each-file-asked-python-where-it-lives.md) | A command took a third of a second for each file of a suite before it submitted any | kubernetes | slow | fixed |
+| [unused-crate-below-the-top-has-a-shell-suite-refused](unused-crate-below-the-top-has-a-shell-suite-refused.md) | An unused crate had a suite of the shell refused | suites | lesser | fixed |
 | [second-cargo-workspace-has-the-suite-refused](second-cargo-workspace-has-the-suite-refused.md) | A second Cargo workspace had the suite refused | suites | lesser | fixed |
 | [tutorial-understates-the-cache-by-half](tutorial-understates-the-cache-by-half.md) | The Kubernetes tutorial understated the cache by half | kubernetes | lesser | fixed |
 | [batch-counts-a-skipped-test-as-passed](batch-counts-a-skipped-test-as-passed.md) | A farm counted a skipped test as passed | kubernetes | lesser | fixed |

@@ -25,6 +25,8 @@ use walkdir::WalkDir;
 const TOOLS_FOLDER: &str = "/lockstep/tools";
 /// Where a Kubernetes cluster puts its own programs.
 const CLUSTERS_FOLDER: &str = "/usr/local/bin";
+/// The files that mark a module, and the program that compiles it.
+const MARKS: [(&str, &str); 3] = [("go.mod", "go"), ("go.work", "go"), ("Cargo.toml", "cargo")];
 
 /// Whether every member has it from its host.
 pub fn is_system(path: &Path) -> bool {
@@ -143,26 +145,38 @@ impl Supplier<'_> {
                 toolchain.add(&name, &path, false).map_err(about(&name))?;
             }
         }
+        // The suite may never use these, so it runs without one that cannot be sent.
+        for name in toolchain.compilers_below() {
+            if let Some(Err(error)) = toolchain.find(name).map(|path| toolchain.add(name, &path, false)) {
+                (self.tell)(&format!("The test does not get your {name}: {error}"));
+            }
+        }
         toolchain.set_search_path()
     }
 }
 
 impl Toolchain<'_> {
-    /// The commands' own programs, and the compilers of the project's languages.
+    /// The commands' own programs, and the compilers for the top of the project.
     fn usual_programs(&self) -> Vec<String> {
         let mut usual = Vec::from_iter(self.plan.list.first().cloned());
         if self.plan.compiled.is_empty() {
             usual.extend(self.words.first().cloned());
-            let is_pythons =
-                |word: &String| python::is_name(name_of(word)) || ["pytest", uv::NAME].contains(&name_of(word));
-            // Compiling every module of a large repository takes long, and its Python tests seldom need that.
-            let looks_below = self.plan.runner != Some(Runner::Pytest) && !self.words.first().is_some_and(is_pythons);
-            for (mark, tool) in [("go.mod", "go"), ("go.work", "go"), ("Cargo.toml", "cargo")] {
-                let is_needed = self.folders_with(mark).iter().any(|folder| looks_below || folder == self.folder);
-                usual.extend(is_needed.then(|| tool.to_owned()));
-            }
+            let at_top = MARKS.iter().filter(|(mark, _)| self.folders_with(mark).iter().any(|it| it == self.folder));
+            usual.extend(at_top.map(|(_, tool)| (*tool).to_owned()));
         }
         usual
+    }
+
+    /// The compilers for the modules in any folder of the project.
+    fn compilers_below(&self) -> Vec<&'static str> {
+        let is_pythons =
+            |word: &String| python::is_name(name_of(word)) || ["pytest", uv::NAME].contains(&name_of(word));
+        // Compiling every module of a large repository takes long, and its Python tests seldom need that.
+        let is_python = self.plan.runner == Some(Runner::Pytest) || self.words.first().is_some_and(is_pythons);
+        if is_python || !self.plan.compiled.is_empty() {
+            return Vec::new();
+        }
+        MARKS.iter().filter(|(mark, _)| !self.folders_with(mark).is_empty()).map(|(_, tool)| *tool).collect()
     }
 
     /// The project's folders that have a file of this name, but for those of other people's code and of tests' data.
