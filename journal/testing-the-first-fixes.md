@@ -18,6 +18,7 @@ Seven of the core's finds were false passes of one new family: [a way to the dis
 |---|---|---|
 | [failures](failures-stand.md) and [void runs](void-runs.md) | five regressions, and one gap | In three records of 2,579 verdicts under 313 faults, no failure was dropped and no sick host's verdict counted. Two verdicts were a failure with a later attempt's files, as designed. A store and a backup of 38a5cfa4 opened with the same verdicts. |
 | [faults](fault-identity.md), histories and suites | five regressions, and two older false passes | 322 written plans differed from the release only as intended, but for one find. 17 old `branch.toml` files ran with the same outcomes. |
+| what a test gets of its project (532ba5b9), disks and `retry` | six regressions, all of the first. One was a false pass. | 46 of 46 runs with disk faults, 7 replays, 4 retries, and Compose's ports. |
 
 Three of the regressions were hangs that came from choosing "the safe answer", a void run, with no bound on how often it was given.
 No new tester has tried the grants of memory, the reserve on a disk, the way of a move, the deletion of checkpoints, the nodes' program, or the fixes of these regressions.
@@ -33,3 +34,5 @@ No new tester has tried the grants of memory, the reserve on a disk, the way of 
 - A pytest parameter whose `__dict__` raises fails the listing of `--each`.
 - One written aimed `freeze` cuts a sweep's draws of `kill` to about a third, and two small sweeps then exited with 1.
 - A guest that has failed to list a folder of mode 711 no longer finds the files in it.
+- `uv run -qm pytest` is refused, since `-qm` is kept whole.
+- A branch whose drawn fault was left out for a written one may say that no member had its role, although one had.

@@ -128,6 +128,8 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [downloads-give-up-when-the-leader-hands-over](downloads-give-up-when-the-leader-hands-over.md) | Downloads give up when the leader changes | streams | lesser | open |
 | [envoy-ingress-cannot-reach-a-controller](envoy-ingress-cannot-reach-a-controller.md) | Some proxies cannot connect to a controller | security | lesser | open |
 | [sigterm-gives-143-for-commands-that-wait-for-a-cluster](sigterm-gives-143-for-commands-that-wait-for-a-cluster.md) | Some commands exit with 143 on `SIGTERM` | results | lesser | open |
+| [input-with-its-own-virtual-environment-is-refused](input-with-its-own-virtual-environment-is-refused.md) | An input with a virtual environment of its own is refused | suites | lesser | open |
+| [images-folder-in-the-project-is-refused-for-an-images-link](images-folder-in-the-project-is-refused-for-an-images-link.md) | A project is refused for a link in an unpacked image | suites | lesser | open |
 
 ## Verdicts and faults
 
