@@ -128,8 +128,8 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [downloads-give-up-when-the-leader-hands-over](downloads-give-up-when-the-leader-hands-over.md) | Downloads give up when the leader changes | streams | lesser | open |
 | [envoy-ingress-cannot-reach-a-controller](envoy-ingress-cannot-reach-a-controller.md) | Some proxies cannot connect to a controller | security | lesser | open |
 | [sigterm-gives-143-for-commands-that-wait-for-a-cluster](sigterm-gives-143-for-commands-that-wait-for-a-cluster.md) | Some commands exit with 143 on `SIGTERM` | results | lesser | open |
-| [input-with-its-own-virtual-environment-is-refused](input-with-its-own-virtual-environment-is-refused.md) | An input with a virtual environment of its own is refused | suites | lesser | open |
-| [images-folder-in-the-project-is-refused-for-an-images-link](images-folder-in-the-project-is-refused-for-an-images-link.md) | A project is refused for a link in an unpacked image | suites | lesser | open |
+| [input-with-its-own-virtual-environment-is-refused](input-with-its-own-virtual-environment-is-refused.md) | An input with a virtual environment of its own is refused | kubernetes | lesser | open |
+| [images-folder-in-the-project-is-refused-for-an-images-link](images-folder-in-the-project-is-refused-for-an-images-link.md) | A project is refused for a link in an unpacked image | kubernetes | lesser | open |
 
 ## Verdicts and faults
 
@@ -915,9 +915,9 @@ To record a bug, add its file and a row in the right table. When you fix an open
 
 | bug | what went wrong | area | severity | state |
 |---|---|---|---|---|
-| [failing-suite-behind-setsid-passes](failing-suite-behind-setsid-passes.md) | A failing suite behind `setsid` passed | suites | false pass | fixed |
+| [failing-suite-behind-setsid-passes](failing-suite-behind-setsid-passes.md) | A failing suite behind `setsid` passed | kubernetes | false pass | fixed |
 | [each-runs-another-parameter-than-its-explicit-id-and-passes](each-runs-another-parameter-than-its-explicit-id-and-passes.md) | `--each` ran another parameter than its explicit id, and passed | kubernetes | false pass | fixed |
-| [launcher-drops-variables-with-a-dot-or-dash](launcher-drops-variables-with-a-dot-or-dash.md) | A launcher dropped variables with a dot or a dash | suites | wrong answer | fixed |
+| [launcher-drops-variables-with-a-dot-or-dash](launcher-drops-variables-with-a-dot-or-dash.md) | A launcher dropped variables with a dot or a dash | kubernetes | wrong answer | fixed |
 | [virtual-environment-lacks-its-packages-data-files](virtual-environment-lacks-its-packages-data-files.md) | A virtual environment lacked its packages' data files | kubernetes | wrong answer | fixed |
 | [project-with-a-submodules-dead-git-file-is-refused](project-with-a-submodules-dead-git-file-is-refused.md) | A copy of a checkout was refused for its submodule's `.git` file | kubernetes | wrong answer | fixed |
 | [crashed-node-keeps-a-deleted-network-policy](crashed-node-keeps-a-deleted-network-policy.md) | A crashed node kept a deleted network policy | kubernetes | wrong answer | fixed |
@@ -1000,8 +1000,8 @@ To record a bug, add its file and a row in the right table. When you fix an open
 | [wiped-control-plane-and-balancer-make-a-second-cluster](wiped-control-plane-and-balancer-make-a-second-cluster.md) | A wiped control plane and balancer made a second cluster | kubernetes | wrong answer | fixed |
 | [wiped-control-plane-makes-a-second-cluster](wiped-control-plane-makes-a-second-cluster.md) | A wiped control plane made a second cluster while the late ones were cut off | kubernetes | wrong answer | fixed |
 | [each-file-asked-python-where-it-lives](each-file-asked-python-where-it-lives.md) | A command took a third of a second for each file of a suite before it submitted any | kubernetes | slow | fixed |
-| [unused-crate-below-the-top-has-a-shell-suite-refused](unused-crate-below-the-top-has-a-shell-suite-refused.md) | An unused crate had a suite of the shell refused | suites | lesser | fixed |
-| [second-cargo-workspace-has-the-suite-refused](second-cargo-workspace-has-the-suite-refused.md) | A second Cargo workspace had the suite refused | suites | lesser | fixed |
+| [unused-crate-below-the-top-has-a-shell-suite-refused](unused-crate-below-the-top-has-a-shell-suite-refused.md) | An unused crate had a suite of the shell refused | kubernetes | lesser | fixed |
+| [second-cargo-workspace-has-the-suite-refused](second-cargo-workspace-has-the-suite-refused.md) | A second Cargo workspace had the suite refused | kubernetes | lesser | fixed |
 | [tutorial-understates-the-cache-by-half](tutorial-understates-the-cache-by-half.md) | The Kubernetes tutorial understated the cache by half | kubernetes | lesser | fixed |
 | [batch-counts-a-skipped-test-as-passed](batch-counts-a-skipped-test-as-passed.md) | A farm counted a skipped test as passed | kubernetes | lesser | fixed |
 | [clue-goes-by-the-exit-code-alone](clue-goes-by-the-exit-code-alone.md) | A finished job was named as a crash, and a server that kept exiting with 0 was not | kubernetes | lesser | fixed |
