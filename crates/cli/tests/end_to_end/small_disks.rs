@@ -318,7 +318,8 @@ fn an_idle_agent_trims_its_cache_to_its_capacity() {
     let _controller = nodes.controller(0, &["--data", "data"]);
     let mut agent = nodes.command(&["agent", "--name", "a", "--data", "a", "--cache", "64KiB"]);
     agent.env("XDG_CACHE_HOME", nodes.path("agents-own"));
-    let _agent = spawn(agent);
+    let agent = spawn(agent);
+    nodes.await_host("a", "pid", agent.0.id());
     nodes.write("large", "x".repeat(1 << 20));
     nodes.write("e.toml", shell("sleep 100; test -s /large") + "files = { '/large' = 'large' }");
     let id = nodes.lockstep(&["start", "e.toml", "--until", "50s", "--fresh"]).ok();
