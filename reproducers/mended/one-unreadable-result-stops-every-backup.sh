@@ -39,7 +39,9 @@ def steps(farm):
         if ran.returncode != 3:
             done(2, f"harness: `backup` exited {ran.returncode}: {ran.stderr[-200:]}")
         restored = farm.command("restore", "--objects", f"from-{backup}", backup)
-        if restored.returncode:
+        lacking = restored.stderr.partition("error: it lacks these:\n")[2].splitlines()
+        damaged = f"batch nightly: the results of cluster {output.parent.name} are missing or damaged"
+        if (restored.returncode, lacking) != (3, [damaged]):
             print(ran.stderr.strip())
             failures.append(f"of {store}: {restored.stderr.strip()!r}")
     output.parent.chmod(0o755)
