@@ -62,3 +62,13 @@ The untried branches gave a misleading reason: "no member that was up had the ro
 | b4bf60d14 | `patches_choose_kubeadms_form_and_add_to_its_flags`, and `kind.yaml` | **As strict.** A patch for v1beta4 alone is refused. The same patch with no version must give every flag, and the booted cluster keeps it. |
 | 51914bfa7, 6aed7288d | `careless.toml`, `shop.toml`, `idle.toml` and the two tests of pods' faults | **Stricter.** They gain branches, values and an episode, and lose none. |
 | fe7b31c83 | the shared functions of `suites.rs` | **As strict.** They only became public. |
+
+## Three later changes
+
+Another model, which wrote none of them, read the changed tests from 399358334 to 0ea798c18. It built and ran nothing. One is looser, and by more than its reason needs.
+
+| commit | test | ruling |
+|---|---|---|
+| f43447c53 | `digests` in `snapshots.rs`, and so every test that calls `check_like_a_plain_fork` | **Looser. Justified for the examples, but wider than they need.** As the changelog says, a `History` is now checked without `check()`, and is `incomplete` without reads after the last fault, so an example that is cut short may not pass. Both branches had to pass. Now either may be `incomplete` with any reason that begins "the history ". That admits "cannot be checked", for a malformed history, as well as "checks nothing". It holds for every caller, and not only for `snapshot_examples.rs`. The outcomes of the plain fork and of the snapshot are not compared, where both had to be `pass`. Equal digests, one attempt and an exact exit code are still required, and `fail` is still refused. To close the gaps, require "the history checks nothing", allow it only for the examples, and compare the outcomes. |
+| 33eb711f5 | `an_idle_agent_trims_its_cache_to_its_capacity` | **As strict.** It waits until the agent has joined, as `Nodes::agent` does for other tests. The capacity, the times and the assertions are the same. It mends the test's setup, and the reader found no change of behaviour in the changelog that calls for it. The commit does not say how the test failed. |
+| 0ea798c18 | `reproducers/mended/one-unreadable-result-stops-every-backup.sh` | **Stricter, and justified.** As the changelog says, `restore` now exits with 3 if the restored farm lacks results. The script required the code 0. It now requires 3, and a list that names the damaged result and no other, for both stores. |
