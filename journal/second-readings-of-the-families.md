@@ -72,3 +72,5 @@ Another model, which wrote none of them, read the changed tests from 399358334 t
 | f43447c53 | `digests` in `snapshots.rs`, and so every test that calls `check_like_a_plain_fork` | **Looser. Justified for the examples, but wider than they need.** As the changelog says, a `History` is now checked without `check()`, and is `incomplete` without reads after the last fault, so an example that is cut short may not pass. Both branches had to pass. Now either may be `incomplete` with any reason that begins "the history ". That admits "cannot be checked", for a malformed history, as well as "checks nothing". It holds for every caller, and not only for `snapshot_examples.rs`. The outcomes of the plain fork and of the snapshot are not compared, where both had to be `pass`. Equal digests, one attempt and an exact exit code are still required, and `fail` is still refused. To close the gaps, require "the history checks nothing", allow it only for the examples, and compare the outcomes. |
 | 33eb711f5 | `an_idle_agent_trims_its_cache_to_its_capacity` | **As strict.** It waits until the agent has joined, as `Nodes::agent` does for other tests. The capacity, the times and the assertions are the same. It mends the test's setup, and the reader found no change of behaviour in the changelog that calls for it. The commit does not say how the test failed. |
 | 0ea798c18 | `reproducers/mended/one-unreadable-result-stops-every-backup.sh` | **Stricter, and justified.** As the changelog says, `restore` now exits with 3 if the restored farm lacks results. The script required the code 0. It now requires 3, and a list that names the damaged result and no other, for both stores. |
+
+The first ruling was then followed in two of its three points: `digests` admits only "checks nothing", and gives the outcome with the digest, so that both are compared. The excuse stays in the shared function, where it can apply only to an episode that records a history.

@@ -15,7 +15,7 @@ const FREE: &str = "computing = 'free'\ndate = '2030-01-01T00:00:00Z'";
 const CORES: &str = "32";
 pub const BRANCHES: &str = "\n[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
 
-/// Runs an episode as an ordinary user, and gives the digest of each branch and how many snapshots were made.
+/// Runs an episode as an ordinary user, and gives the outcome and digest of each branch and how many snapshots were made.
 pub fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) -> ([String; 2], usize) {
     scratch.write("episode.toml", episode).shell("rm -rf snapshots; mkdir snapshots");
     let run = ["--map-user=1000", "--map-group=1000", BINARY, "run", "--fresh", "episode.toml", "--out", "out"];
@@ -31,10 +31,10 @@ pub fn digests(scratch: &Scratch, episode: &str, flags: &[&str], saves: bool) ->
         let report = scratch.report(branch);
         // An example that is cut short under faults may not have recorded enough to be judged.
         let is_unjudged =
-            report["outcome"] == "incomplete" && report["reason"].as_str().unwrap().starts_with("the history ");
+            report["outcome"] == "incomplete" && report["reason"].as_str().unwrap().contains(" checks nothing, since ");
         assert!(report["outcome"] == "pass" || is_unjudged, "{report:#}");
         assert_eq!(report["attempts"], 1, "{report:#}");
-        report["digest"].as_str().unwrap().to_owned()
+        format!("{} {}", report["outcome"], report["digest"].as_str().unwrap())
     };
     let made = files_in(scratch.path("snapshots"));
     assert!(made.iter().all(|file| fs::read(file).unwrap().starts_with(b"lockstep-snapsht")));
